@@ -24,7 +24,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D7, A17 | An advice was accepted twice after both advice logs were reverted. | fixed | [reverted advice log](bug-reverted-advice-log.md), which lists its limits. |
 | D8 | The loss of a gateway's one disk loses both advice logs. | outside | Earlier advices fail closed until `restore-advices`, as promised. |
 | D9, M17 | An old copy of one vault partition went unnoticed. | fixed | [unnoticed lost shares](bug-unnoticed-lost-shares.md) |
-| D9 | The scrub does not see corruption under cached blocks. | **open** | Not tried. |
+| D9 | The scrub does not see corruption under cached blocks. | fixed | [scrub reads the cache](bug-scrub-reads-cache.md) |
 | D10, M6, A5 | One liar among 5 holders, or two among 7, kept a row from moving. | fixed | [liar among five holders](bug-liar-among-five-holders.md) |
 | D10 | The same with the member's keys. | **open** | Known issue. The file of the previous row has a failed attempt. |
 | D11 | The progress of jobs against liars is simulated, not proved. | outside | No proof is promised. `JobsFinish` checks it with 2 liars. |

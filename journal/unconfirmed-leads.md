@@ -4,7 +4,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
-| storage | `curlew-lsm` removes files without keeping their inodes until the removal is durable. Without a journal, a power loss linked index files to those of an advice log. | one run, without advices |
 | reads | With replicas in a ledger stall, a listing showed `pending` after 60 s, or was empty although a verdict had been served. | the simulator, whose read barrier may be the cause |
 | ledger | A quorum that is restored from the output of `init` has `first-start`, and may start a second history. | reading |
 | ledger | In stalls of 10 to 12 s, a payment's `time` was up to 4 s before its submission. One verdict took 19.7 s after 3 ledger nodes were killed. | one run each |

@@ -41,6 +41,18 @@ pub fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_file(&LabeledDisk, path, &temporary_name, &[content])
 }
 
+/// Removes `directory` and its content from the system's disk, each name as [`Disk::remove_file`] does.
+pub fn remove_tree(directory: &Path) -> io::Result<()> {
+    for name in LabeledDisk.list_file_names(directory)? {
+        let path = directory.join(name);
+        match path.symlink_metadata()?.is_dir() {
+            true => remove_tree(&path)?,
+            false => LabeledDisk.remove_file(&path)?,
+        }
+    }
+    LabeledDisk.remove_directory(directory)
+}
+
 pub(crate) fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -65,6 +65,10 @@ impl Disk for LabeledDisk {
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         SystemDisk.sync_directory(directory).map_err(label_error(directory))
     }
+
+    fn evict_cached_files(&self, path: &Path) {
+        SystemDisk.evict_cached_files(path);
+    }
 }
 
 impl WritableFile for LabeledFile<Box<dyn WritableFile>> {

@@ -25,7 +25,8 @@ use std::path::Path;
 
 pub use self::application_log::ApplicationLog;
 pub use self::files::{
-    get_numbered_path, ignore_missing, list_numbered_files, replace_file, write_durably,
+    get_numbered_path, ignore_missing, list_numbered_files, remove_tree, replace_file,
+    write_durably,
 };
 pub use self::labeled::{LabeledDisk, label_error};
 pub use self::log::{Extent, Location, Log};
@@ -62,6 +63,9 @@ pub trait Disk: Send + Sync {
     fn create_directory(&self, directory: &Path) -> io::Result<()>;
     /// Makes the names in `directory` durable.
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+    /// Hints that the next read of the file at `path`, or of any file below it, must come from the device.
+    /// A scrub calls it first, since the page cache hides corruption.
+    fn evict_cached_files(&self, path: &Path);
 }
 
 /// A file that is open for writing.

@@ -32,6 +32,8 @@ struct Inode {
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_writes: Vec<(usize, Vec<u8>)>,
+    /// The device has only zeros, which the page cache hides.
+    is_zeroed_under_cache: bool,
 }
 
 /// A creation, removal or rename, which a power loss keeps or drops as a whole.
@@ -125,6 +127,13 @@ impl SimulatedDisk {
         self.lock_state().names.keys().cloned().collect()
     }
 
+    /// Zeroes a file on the device. Reads show that only after [`Disk::evict_cached_files`].
+    pub fn zero_under_cache(&self, path: &Path) {
+        let mut state = self.lock_state();
+        let inode = state.find_inode(path).unwrap();
+        state.inodes[inode].is_zeroed_under_cache = true;
+    }
+
     /// Changes what reads of a file return.
     pub fn edit_file<T>(&self, path: &Path, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         let mut state = self.lock_state();
@@ -199,6 +208,17 @@ impl Disk for SimulatedDisk {
             change.apply(&mut state.durable_names);
         }
         Ok(())
+    }
+
+    fn evict_cached_files(&self, path: &Path) {
+        let State { names, inodes, .. } = &mut *self.lock_state();
+        for (_, &number) in names.iter().filter(|(name, _)| name.starts_with(path)) {
+            let inode = &mut inodes[number];
+            if std::mem::take(&mut inode.is_zeroed_under_cache) {
+                inode.content.fill(0);
+                inode.durable_content.fill(0);
+            }
+        }
     }
 }
 

@@ -78,6 +78,15 @@ impl Disk for SystemDisk {
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         File::open(directory)?.sync_all()
     }
+
+    fn evict_cached_files(&self, path: &Path) {
+        if path.is_file() {
+            _ = File::open(path).map(|file| file.evict_cached_pages());
+        }
+        for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+            self.evict_cached_files(&entry.path());
+        }
+    }
 }
 
 impl WritableFile for File {

@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use curlew_disk::{Disk, SystemDisk};
 use tracing::warn;
 
 use crate::error::add_path;
@@ -80,7 +81,7 @@ pub(crate) fn recover_runs(
         if !is_superseded {
             unusable_paths.push(path);
         } else if path.try_exists()? {
-            fs::remove_file(&path).map_err(add_path(&path))?;
+            SystemDisk.remove_file(&path).map_err(add_path(&path))?;
         }
     }
     Ok((runs, unusable_paths))

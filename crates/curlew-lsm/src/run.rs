@@ -1,6 +1,6 @@
 //! Verified reads of one immutable run.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_disk::{Disk, SystemDisk};
 use tracing::warn;
 
 use crate::Entry;
@@ -77,6 +78,7 @@ impl Run {
 
     /// Reads every page and filter of every copy, until `is_cancelled` holds.
     pub(crate) fn verify_pages(&self, is_cancelled: impl Fn() -> bool) -> io::Result<()> {
+        self.copies.iter().for_each(|(path, _)| SystemDisk.evict_cached_files(path));
         let mut subtrees = vec![self.footer.root];
         while let Some(subtree) = subtrees.pop().filter(|_| !is_cancelled()) {
             subtree.filter.map(|filter| self.read_page(filter)).transpose()?;
@@ -90,7 +92,7 @@ impl Run {
 
     /// Deletes the files. Reads in progress continue on their descriptors.
     pub(crate) fn remove_files(&self) -> io::Result<()> {
-        self.update_paths(|path| fs::remove_file(path))
+        self.update_paths(|path| SystemDisk.remove_file(path))
     }
 
     fn update_paths(&self, update: impl Fn(&PathBuf) -> io::Result<()>) -> io::Result<()> {
@@ -130,7 +132,9 @@ impl Run {
         }
         let Some(content) = verified else {
             read_error.map_or(Ok(()), Err)?;
-            self.update_paths(|path| fs::rename(path, path.with_extension(CORRUPT_EXTENSION)))?;
+            self.update_paths(|path| {
+                SystemDisk.rename_file(path, &path.with_extension(CORRUPT_EXTENSION))
+            })?;
             return Err(Corruption { path: self.copies[0].0.clone(), offset }.into());
         };
         for (path, file) in failed_copies {

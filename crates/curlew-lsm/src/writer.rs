@@ -1,9 +1,11 @@
 //! Writes sorted entries as a run, from the leaves up and in bounded memory.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+
+use curlew_disk::{Disk, SystemDisk, ignore_missing};
 
 use crate::Entry;
 use crate::error::add_path;
@@ -65,7 +67,9 @@ impl TemporaryFile {
     /// The runs that are written concurrently differ in `start`.
     fn create(directory: &Path, start: Version) -> io::Result<Self> {
         let path = directory.join(format!("{}.{TEMPORARY_EXTENSION}", start.flush_count));
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        // A name that a power loss restored can be a hard link to another file.
+        ignore_missing(SystemDisk.remove_file(&path)).map_err(add_path(&path))?;
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
         let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file.map_err(add_path(&path))?);
         Ok(Self { path, file })
     }
@@ -77,7 +81,8 @@ impl TemporaryFile {
 
     fn publish_run(mut self, footer: &Footer) -> io::Result<()> {
         self.sync_data()?;
-        fs::rename(&self.path, self.path.with_file_name(footer.get_file_name()))
+        SystemDisk
+            .rename_file(&self.path, &self.path.with_file_name(footer.get_file_name()))
             .and_then(|()| File::open(self.path.with_file_name("."))?.sync_all())
             .map_err(add_path(&self.path))
     }

@@ -138,6 +138,7 @@ impl Maintainer {
 
     /// Whether an open item of `segment` no longer reads back.
     pub(crate) fn has_corrupt_item(&self, segment: &Victim) -> Result<bool> {
+        self.directory.disk.evict_cached_files(&self.get_path(segment.file_number));
         let read_item = self.open_items(segment.file_number)?;
         (segment.open_items.iter()).try_fold(false, |found, &(location, key)| {
             Ok(found || read_item(key, location)?.is_err())

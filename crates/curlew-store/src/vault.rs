@@ -193,6 +193,7 @@ impl DiskVault {
             index.map(|index| Ok((index, writer.open_snapshot(index)?))).transpose()
         })?;
         let Some((index, snapshot)) = next else { return Ok(false) };
+        snapshot.files.evict_cached_files();
         self.repair_partition(index, &snapshot, &snapshot.verify(&mut handle_read)?)?;
         Ok(true)
     }

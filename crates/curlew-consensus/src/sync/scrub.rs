@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use commonware_utils::sys_rng;
+use curlew_disk::{Disk, SystemDisk};
 use rand_core::Rng as _;
 
 use crate::ConsensusError;
@@ -18,6 +19,12 @@ const PASS_INTERVAL: Duration = Duration::from_mins(10);
 pub async fn run_scrub(node: Arc<Node>) -> Result<(), ConsensusError> {
     loop {
         node.completeness.wait_until_resumed().await;
+        let directory = node.config.data_directory.clone();
+        let evict_files = move || {
+            SystemDisk.evict_cached_files(&directory);
+            Ok(())
+        };
+        run_blocking(evict_files).await?;
         let end_height = node.chain.get_executed_height() + 1;
         // With a random start, a node that restarts before a pass ends still covers every height.
         let first_height = node.get_first_height().min(end_height);

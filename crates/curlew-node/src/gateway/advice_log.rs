@@ -20,6 +20,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use curlew_crypto::{Digest, Keystore, Secret};
+use curlew_disk::{Disk, LabeledDisk};
 use curlew_gateway::{
     AdviceCommand, AdviceMark, AdviceResult, NONCE_PREFIX, Presentation, ReplicaConfig,
     SealedTransaction, create_session_nonce, parse_session_nonce,
@@ -163,7 +164,7 @@ impl AdviceLog {
         }
         for path in unusable_paths {
             error!(?path, "no copy of this part of the advice log is usable");
-            fs::rename(&path, path.with_extension("lost"))?;
+            LabeledDisk.rename_file(&path, &path.with_extension("lost"))?;
         }
         log.has_imported_version_1 = version_1::read_positions(data_directory, |position| {
             log.import_advice(AcceptedAdvice { position, idempotency_key: None })

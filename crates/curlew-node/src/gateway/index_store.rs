@@ -7,6 +7,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use curlew_crypto::Digest;
+use curlew_disk::{Disk, LabeledDisk, remove_tree};
 use curlew_indexer::Coverage;
 use curlew_indexer::index::{KeyValueStore, Row, Scan, Table};
 use curlew_lsm::{MergeFilter, Store};
@@ -22,7 +23,7 @@ impl IndexStore {
         let (mut store, unusable_paths) = Store::open(vec![directory.into()], origin)?;
         for path in unusable_paths {
             warn!(?path, "the file is corrupt or follows a gap; rebuilding it from the ledger");
-            fs::remove_file(path)?;
+            LabeledDisk.remove_file(&path)?;
         }
         remove_version_1_index(directory)?;
         store.set_merge_filter(MergeFilter {
@@ -72,11 +73,11 @@ fn remove_version_1_index(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.ends_with("keyspaces") {
-            fs::remove_dir_all(path)?;
+            remove_tree(&path)?;
         } else if path.extension().is_some_and(|extension| extension == "jnl")
             || ["lock", "version"].iter().any(|name| path.ends_with(name))
         {
-            fs::remove_file(path)?;
+            LabeledDisk.remove_file(&path)?;
         }
     }
     Ok(())

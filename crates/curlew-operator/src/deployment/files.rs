@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use curlew_crypto::SoftwareKeystore;
+use curlew_disk::{Disk, SystemDisk};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -43,7 +44,7 @@ pub fn copy_file(source: &Path, path: &Path) -> anyhow::Result<()> {
 
 /// Deletes the file at `path`.
 pub fn remove_file(path: &Path) -> anyhow::Result<()> {
-    std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
+    SystemDisk.remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
 }
 
 /// Writes `config` to `path` as TOML.

@@ -97,6 +97,16 @@ fn flipped_bit_loses_at_most_one_chunk_and_a_scan_or_scrub_reports_it_once() {
 }
 
 #[test]
+fn scrub_finds_corruption_under_the_page_cache() {
+    let (disk, _) = create_populated_disk();
+    let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+    let paths = list_vault_paths(&disk);
+    disk.zero_under_cache(paths.iter().find(|it| it.file_stem().unwrap() == "data").unwrap());
+    while vault.scrub_next_partition(|_| {}).unwrap() {}
+    assert!(vault.get_corrupt_positions().is_some());
+}
+
+#[test]
 fn missing_or_truncated_file_is_reported_unless_it_has_a_copy() {
     let (original_disk, expected) = create_populated_disk();
     for (path, is_removed) in

@@ -70,6 +70,10 @@ pub(super) struct BlobReader {
 }
 
 impl BlobReader {
+    pub(super) fn evict_cached_files(&self) {
+        self.directory.disk.evict_cached_files(&self.partition_path);
+    }
+
     pub(super) fn open(directory: &Arc<Directory>, path: &Path, table: &FileTable) -> Result<Self> {
         let mut files = BTreeMap::new();
         for &number in table.files.keys() {

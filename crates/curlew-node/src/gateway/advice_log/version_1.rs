@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 
+use curlew_disk::{Disk, LabeledDisk, remove_tree};
 use curlew_messages::entry::Tag;
 use tracing::error;
 
@@ -27,7 +28,7 @@ pub(in crate::gateway) fn save_checkpoint(data_directory: &Path) -> io::Result<(
     for entry in fs::read_dir(&index)?.chain(fs::read_dir(&tables)?) {
         let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
         if path.starts_with(&tables) || path.extension().is_some_and(|it| it == "jnl") {
-            fs::rename(path, target.join(name))?;
+            LabeledDisk.rename_file(&path, &target.join(name))?;
         }
     }
     [&target, data_directory].into_iter().try_for_each(|path| File::open(path)?.sync_all())
@@ -74,7 +75,7 @@ pub(super) fn read_positions(
 pub(super) fn remove_files(data_directory: &Path, is_imported: bool) -> io::Result<()> {
     let directory = data_directory.join(CHECKPOINT_DIRECTORY);
     if directory.try_exists()? {
-        fs::remove_dir_all(directory)?;
+        remove_tree(&directory)?;
     }
-    if is_imported { fs::remove_file(data_directory.join(FILE_NAME)) } else { Ok(()) }
+    if is_imported { LabeledDisk.remove_file(&data_directory.join(FILE_NAME)) } else { Ok(()) }
 }
