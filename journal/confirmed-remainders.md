@@ -26,7 +26,6 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 
 | find | promise | cause | test |
 | --- | --- | --- | --- |
-| Withdrawn limits replaced their correction after a member had left. | U7, O4 | `find_repetition` compares only versions that were in force, and the ledger remembers the withdrawn run by a digest that the removal changes. | `known_issue_withdrawn_limits_undo_no_correction_after_a_member_has_left` |
 | A converted message was accepted on both sides of the upgrade. | A3, I11 | The CSV has only the new id, and its reader derives no former one. | `known_issue_converted_payment_with_an_escaped_id_keeps_its_position` |
 | The retry of an accepted advice got 503. | V3 | Until it has read the auditors' counters, the advice writer abstains from every command, although only a first receipt needs them. | `known_issue_retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors` |
 | Changing broken links stopped checkpoints. | D3, R4 | From reading: frames that are sent between a break and its detection are lost, and no tunnel sends them again. | `known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change` |

@@ -101,7 +101,7 @@ struct Run {
     /// [`ApprovalRequest::height`].
     height: u64,
     recorded_at: Instant,
-    /// If it was counted or in force, the hashes of its identifying values and of its changed subjects.
+    /// If it was counted or in force, the hashes of its input or identifying values, and of its changed subjects.
     approval: Option<[Digest; 2]>,
 }
 
@@ -195,7 +195,9 @@ impl<C: Serialize> ApprovalBook<C> {
             return;
         }
         let approval = [
-            codec::hash("approval/command", &list_identifying_values(&change.named)),
+            request.input_digest.unwrap_or_else(|| {
+                codec::hash("approval/command", &list_identifying_values(&change.named))
+            }),
             codec::hash("approval/subjects", &Vec::from_iter(change.changed.keys())),
         ];
         let rejection = self.find_rejection(now, request, &change, approval);

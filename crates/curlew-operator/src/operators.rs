@@ -194,6 +194,7 @@ impl<C: Cluster> Operators<C> {
     ) -> anyhow::Result<ApprovalOutcome> {
         let _spinner = progress::create_spinner("waiting for the approvals of a quorum of firms");
         let (Self { session, timeout, .. }, mut run) = (&mut *self, None);
+        let input_digest = upload.as_ref().map(|upload| upload.input_digest);
         let wait_for_outcome = async {
             // The first blocks after an upgrade ignore requests.
             while !session.ledger.network().has_revised_rules()
@@ -201,12 +202,12 @@ impl<C: Cluster> Operators<C> {
             {
                 session.ledger.poll().await;
             }
-            let run = run.insert(session.start_run(proposal, intent));
+            let run = run.insert(session.start_run(proposal, intent, input_digest));
             loop {
                 match session.poll_run(run).await {
                     // Only some of the firms had seen the last refresh. The others now join the next.
                     Some(ApprovalOutcome::Unchanged { .. }) if run.has_pending_approval() => {
-                        *run = session.start_run(proposal, intent);
+                        *run = session.start_run(proposal, intent, input_digest);
                     }
                     Some(outcome) => return anyhow::Ok(outcome),
                     None => {}

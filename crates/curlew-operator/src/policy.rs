@@ -118,7 +118,7 @@ impl<C: Cluster> Operators<C> {
         let policy = update.apply_to_session(&self.session)?;
         let digests = policy.compute_part_digests().into_iter();
         let parts = digests.filter(|&(part, _)| update.has_part(part)).collect();
-        let upload = PolicyUpload::new(&self.session, update, &policy);
+        let upload = PolicyUpload::new(&self.session, update, &policy)?;
         let confirmation = self.approve_proposal(&Proposal::Policy(parts), Some(upload)).await?;
         // The ledger's receipt covers only the parts that were not in force when the run began.
         let expected = update.apply_to_session(&self.session)?.compute_part_digests();

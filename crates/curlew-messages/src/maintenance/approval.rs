@@ -47,13 +47,16 @@ pub struct ApprovalRequest {
     pub intent: Intent,
     /// The change.
     pub proposal: Proposal,
+    /// The hash of the command's input, if `proposal` also depends on the state in force. It is equal
+    /// in all runs of the command.
+    pub input_digest: Option<Digest>,
 }
 
 impl ApprovalRequest {
     /// Returns an approval without receipts by a `firm` that knows every block up to `height`.
     pub fn new(firm: FirmId, height: u64, proposal: Proposal) -> Self {
         let intent = Intent::Approve { superseded_height: height };
-        Self { firm, height, run_id: None, intent, proposal }
+        Self { firm, height, run_id: None, intent, proposal, input_digest: None }
     }
 
     /// Returns the height up to which no decision or command is the one that this run repeats.

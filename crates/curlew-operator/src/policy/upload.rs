@@ -1,7 +1,9 @@
 //! Keeps the ledger supplied with the policy that a pending change leads to.
 
+use curlew_crypto::Digest;
 use curlew_messages::block::PolicyId;
-use curlew_rules::{Policy, PolicyDifference};
+use curlew_messages::codec;
+use curlew_rules::{Policy, PolicyDifference, PolicyPart, SizeClass};
 
 use super::PolicyUpdate;
 use crate::session::{RESUBMISSION_INTERVAL_MS, Session};
@@ -9,6 +11,8 @@ use crate::session::{RESUBMISSION_INTERVAL_MS, Session};
 /// The upload for one run of `policy set`. The ledger drops it with each new version.
 pub(crate) struct PolicyUpload {
     update: PolicyUpdate,
+    /// The hash of the parts as `update` gives them, without the rows that are kept for removed members.
+    pub(crate) input_digest: Digest,
     /// Its parts that have not been in force since the run started.
     remainder: PolicyDifference,
     /// The latest upload, and when to check that the ledger has it.
@@ -17,10 +21,21 @@ pub(crate) struct PolicyUpload {
 
 impl PolicyUpload {
     /// `policy` is the result of `update` at the latest block of `session`.
-    pub(crate) fn new(session: &Session, update: &PolicyUpdate, policy: &Policy) -> Self {
+    pub(crate) fn new(
+        session: &Session,
+        update: &PolicyUpdate,
+        policy: &Policy,
+    ) -> anyhow::Result<Self> {
         let current = session.ledger.policy().map(|loaded| &**loaded.compiled.policy());
         let remainder = PolicyDifference::compute(current, policy);
-        Self { update: update.clone(), remainder, latest: None }
+        let mut digests = policy.compute_part_digests();
+        if let Some(rows) = &update.limit_rows {
+            let limits = Policy::new(policy.member_count(), rows.clone(), [], SizeClass::Two)?;
+            digests.insert(PolicyPart::Limits, limits.compute_part_digests()[&PolicyPart::Limits]);
+        }
+        digests.retain(|&part, _| update.has_part(part));
+        let input_digest = codec::hash("approval/policy-input", &digests);
+        Ok(Self { update: update.clone(), input_digest, remainder, latest: None })
     }
 
     /// Returns the policy in force with the remaining parts.

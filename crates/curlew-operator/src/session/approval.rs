@@ -1,6 +1,6 @@
 //! One run of a command: the requests of its firms, and the ledger's receipts for them.
 
-use curlew_crypto::PublicKey;
+use curlew_crypto::{Digest, PublicKey};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::{
@@ -66,11 +66,23 @@ impl ApprovalRun {
 
 impl Session {
     /// Signs `proposal` for each firm, at the session's latest block.
-    pub fn start_run(&self, proposal: &Proposal, intent: Intent) -> ApprovalRun {
+    pub fn start_run(
+        &self,
+        proposal: &Proposal,
+        intent: Intent,
+        input_digest: Option<Digest>,
+    ) -> ApprovalRun {
         let (height, run_id) = (self.ledger.header().height, rand::random());
         let requests = self.approvers.iter().map(|&(firm, ref keystore)| {
             let proposal = proposal.clone();
-            let request = ApprovalRequest { firm, height, run_id: Some(run_id), intent, proposal };
+            let request = ApprovalRequest {
+                firm,
+                height,
+                run_id: Some(run_id),
+                intent,
+                proposal,
+                input_digest,
+            };
             let entry =
                 EntryBody::ApprovalRequest(request).sign(self.ledger.network(), &**keystore);
             let (key, entry) = (keystore.public_key(), codec::encode(&entry));

@@ -261,8 +261,7 @@ fn repeated_limits_undo_no_correction_after_a_member_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "the withdrawn limits replace their correction")]
-fn known_issue_withdrawn_limits_undo_no_correction_after_a_member_has_left() {
+fn withdrawn_limits_undo_no_correction_after_a_member_has_left() {
     let cluster = TestCluster::start(1);
     let header = "member,counterparty,currency,transaction_limit,daily_limit";
     cluster.write_file("wrong.csv", format!("{header}\n*,*,EUR,2000,9000\n"));

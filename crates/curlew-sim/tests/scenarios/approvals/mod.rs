@@ -147,8 +147,14 @@ impl Chain {
     /// Returns the request of a run of `command`, whose `run_id` is the latest height, and then its upload.
     fn sign_command(&self, firm: u8, command: &Command, intent: Intent) -> Vec<Bytes> {
         let ((proposal, upload), height) = (self.create_proposal(firm, command), self.height);
-        let request =
-            ApprovalRequest { firm: FirmId(firm), height, run_id: Some(height), intent, proposal };
+        let request = ApprovalRequest {
+            firm: FirmId(firm),
+            height,
+            run_id: Some(height),
+            intent,
+            proposal,
+            input_digest: None,
+        };
         [vec![self.fixture.sign_entry(EntryBody::ApprovalRequest(request))], upload].concat()
     }
 
