@@ -12,12 +12,12 @@
 mod counter;
 pub(super) mod version_1;
 
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
-use std::{fs, io};
 
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_disk::{Disk, LabeledDisk};
