@@ -47,5 +47,17 @@ drops the census posts instead.
 **Cost.** Up to about 3 MB of ledger state. A census adds about 4 bytes to the blocks for each position among 60 auditors, by calculation, once after the upgrade
 and in the retries of such an outage. A range with a row that has fewer than 3 running holders still waits, and so does one whose refusals are no longer recorded.
 
-**Open.** A model tester of the fix found that the census after an upgrade waits while 4 or more firms have a stopped auditor, so the stall remains until it has run. No fix was tried.
-The test is `known_issue_refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade`.
+## Absences since the upgrade
+
+**Found by** a model tester of the fix: the census after an upgrade waited while 4 or more firms had a stopped auditor, so the stall remained.
+
+**Cause.** No census can tell a refused position from a row of 5 absent holders and 2 liars. The history can.
+
+**Fix.** A job with a census now [queries the history](bug-stranded-count.md) for its range. That replaces both the census after the upgrade and the record at each
+settlement, so the limit of 262,144 recorded ranges is gone too. A batch's record omits a write-off after the verdict, so the answer also reads the blocks with
+job events up to the checkpoint that erased those flows.
+
+**Tests.** `refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade` was the expected failure.
+`refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgrade` covers the write-offs.
+
+**Cost.** In such an outage a range with refusals can take one more attempt.

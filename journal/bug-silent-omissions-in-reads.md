@@ -13,7 +13,6 @@
 
 Each test failed without its fix, at its first affected assertion. The testers' scripts pass, except `repro_reaudit_omits_lost_payments.py`.
 
-**Open.** That script reads `stranded_count`, which the ledger derives from claims alone: it keeps no state for a settled transaction, and a statement has no claim either.
-`known_issue_payment_without_any_holder_is_counted_as_stranded` shows it. An exit status of 1 was rejected, since every re-audit after a write-off would then fail.
+That script reads `stranded_count`, which has [its own fix](bug-stranded-count.md). An exit status of 1 was rejected, since every re-audit after a write-off would then fail.
 
 **Cost.** `reaudit` reads the batches of its range twice.

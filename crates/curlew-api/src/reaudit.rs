@@ -29,7 +29,7 @@ pub struct ReauditSummary {
     pub retry_count: u64,
     /// The positions that were pending when the re-audit was cancelled, and so have no verdict.
     pub cancelled_count: u64,
-    /// The transactions that have fewer than 4 holders, and so get no verdict.
+    /// The payments that have expired or have fewer than 4 holders, and so get no verdict.
     pub stranded_count: u64,
 }
 

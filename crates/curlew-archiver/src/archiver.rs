@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_messages::entry::EntryBody;
+use curlew_messages::history_query::HistoryReport;
 use curlew_messages::message::Outbox;
 use curlew_messages::segment::{MAX_UNCERTIFIED_COUNT, SegmentHeader, SegmentReport};
 use curlew_messages::{FirmId, NodeId};
@@ -15,6 +16,7 @@ use tracing::{error, warn};
 use crate::block_cache::BlockCache;
 use crate::builder::SegmentBuilder;
 use crate::consolidation::{Consolidation, needs_consolidation};
+use crate::history_queries::QueryResponder;
 use crate::store::is_valid_file;
 use crate::{BlockSource, SegmentStore};
 
@@ -58,6 +60,8 @@ pub struct Archiver {
     /// The number of segments at the start of that pass.
     scrubbed_count: u64,
     scrub_ms: u64,
+    query_responder: QueryResponder,
+    history_reports: Vec<HistoryReport>,
     outbox: Outbox,
 }
 
@@ -78,6 +82,8 @@ impl Archiver {
             unscrubbed: 0..0,
             scrubbed_count: 0,
             scrub_ms: 0,
+            query_responder: QueryResponder::default(),
+            history_reports: Vec::new(),
             outbox: Outbox::default(),
         }
     }
@@ -100,6 +106,7 @@ impl Archiver {
         let error = match upkeep.and_then(|()| self.build_segment(source)) {
             Ok(has_built) => {
                 self.warning_ms = None;
+                self.answer_queries(now_ms, source);
                 return has_built;
             }
             Err(error) => error,
@@ -126,12 +133,23 @@ impl Archiver {
             let report = SegmentReport { firm: self.firm, header: built.header };
             EntryBody::SegmentReport(Box::new(report))
         };
-        due.map(create_report).collect()
+        let history_reports = self.history_reports.drain(..).map(EntryBody::HistoryReport);
+        due.map(create_report).chain(history_reports).collect()
     }
 
     /// Removes and returns the frames to send.
     pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
         self.outbox.take()
+    }
+
+    /// The builder exists once it has every executed block.
+    fn answer_queries(&mut self, now_ms: u64, source: &dyn BlockSource) {
+        let Some(builder) = &self.builder else { return };
+        let (firm, queries) = (self.firm, self.store.list_history_queries());
+        let answers = self.query_responder.answer_queries(now_ms, queries, &builder.replay, source);
+        let reports =
+            answers.into_iter().map(|(query, positions)| HistoryReport { firm, query, positions });
+        self.history_reports.extend(reports);
     }
 
     fn get_next_index(&self) -> u64 {

@@ -83,7 +83,7 @@ pub(crate) fn read_entries(source: &dyn BlockSource, height: u64) -> io::Result<
 pub(crate) struct SegmentBuilder {
     index: u64,
     previous: Option<History>,
-    replay: Replay,
+    pub(crate) replay: Replay,
     writer: TreeWriter,
     retained_bytes: usize,
     /// [`SegmentManifest::reaudit_jobs`].

@@ -9,6 +9,7 @@ mod block_cache;
 mod builder;
 mod consolidation;
 mod file;
+mod history_queries;
 mod proofs;
 mod settlement;
 mod store;

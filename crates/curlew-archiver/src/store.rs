@@ -8,6 +8,7 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_indexer::index::Index;
 use curlew_messages::block::{PolicyId, SignedResult};
+use curlew_messages::history_query::HistoryQuery;
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT};
 use curlew_messages::{Network, NodeId};
@@ -37,6 +38,7 @@ struct State {
     missing: BTreeSet<u64>,
     /// Whether the files have been compared with the ledger's state since the start.
     is_checked: bool,
+    history_queries: Vec<HistoryQuery>,
 }
 
 /// Shared by the archiver, the server and the backfill. All reads block.
@@ -69,6 +71,15 @@ impl SegmentStore {
                 certifications.pop_front();
             }
         }
+    }
+
+    /// Records the open `queries` of the ledger's state, which the archiver answers. It performs no I/O.
+    pub fn set_history_queries(&self, queries: Vec<HistoryQuery>) {
+        self.state.lock().history_queries = queries;
+    }
+
+    pub(crate) fn list_history_queries(&self) -> Vec<HistoryQuery> {
+        self.state.lock().history_queries.clone()
     }
 
     /// Returns the latest certified segment, with the height of the block that certified it.

@@ -253,6 +253,9 @@ impl Ledger {
                     .times
                     .extend(self.network.has_revised_rules().then_some(reading)),
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
+                Some(EntryBody::HistoryReport(report)) => {
+                    self.state.maintenance.history_queries.apply_report(&self.network, report)
+                }
                 Some(EntryBody::Activation(activation)) => activations.push(activation),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }

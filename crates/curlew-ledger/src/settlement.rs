@@ -37,7 +37,7 @@ impl State {
     /// Removes the batch at `first_position` if it is settled, and returns the event that says so.
     pub(crate) fn settle_batch(&mut self, network: &Network, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
-        self.maintenance.settle_batch(network, first_position, batch.size, &batch.verdicts);
+        self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
         if network.has_revised_rules() {
             let positions = first_position..first_position + batch.size as u64;
             let generation = batch.ordered_at.height;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activation::Activation;
 use crate::block::PolicyId;
+use crate::history_query::HistoryReport;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::{ClockReading, TimeAttestation};
 use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
@@ -182,6 +183,8 @@ pub enum EntryBody {
     ApprovalRequest(ApprovalRequest),
     /// From a ledger node.
     ClockReading(ClockReading),
+    /// From a ledger node.
+    HistoryReport(HistoryReport),
 }
 
 impl EntryBody {
@@ -198,6 +201,7 @@ impl EntryBody {
             Self::Seal(seal) => NodeId::Ledger(seal.firm),
             Self::ReceiptReport(report) => NodeId::Ledger(report.firm),
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
+            Self::HistoryReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
             Self::Activation(activation) => NodeId::Ledger(activation.firm),
             Self::RelayedVote(signed) => NodeId::Auditor(signed.auditor),

@@ -17,6 +17,7 @@ mod draw;
 pub mod entry;
 pub mod evidence;
 pub mod genesis;
+pub mod history_query;
 mod index_set;
 pub mod liveness;
 pub mod maintenance;

@@ -136,14 +136,20 @@ impl Simulation {
         self.servers[&firm].server.host().segments().clone()
     }
 
-    /// Lets the running ledger node of `firm` build, report and download segments.
+    /// Lets the running ledger node of `firm` build, report and download segments. Without a block
+    /// retention, that starts with the first query of the history.
     pub(crate) fn advance_archiver(&mut self, firm: FirmId) {
-        if self.config.block_retention_ms.is_none() {
+        let queries = self.consensus.replica.ledger.list_history_queries();
+        if self.config.block_retention_ms.is_none()
+            && queries.is_empty()
+            && self.get_latest_segment().is_none()
+        {
             return;
         }
         let now_ms = self.get_local_time(NodeId::Ledger(firm));
         let node = self.servers.get_mut(&firm).expect("only a running process gets input");
         let host = node.server.host();
+        host.segments().set_history_queries(queries);
         while node.archiver.advance(now_ms, &ArchiverSource(host)) {}
         for body in node.archiver.poll_entries(now_ms) {
             let source = EntrySource {

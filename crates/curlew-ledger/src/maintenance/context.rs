@@ -9,6 +9,7 @@ use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
 use curlew_messages::{Committee, Network, codec};
 
 use super::faults::{FailureDetector, FaultTable};
+use super::history_queries::HistoryQueries;
 use super::inventory::Inventory;
 use super::jobs::{Access, Jobs};
 use super::round::count_firms;
@@ -72,6 +73,7 @@ pub(crate) struct Context<'a> {
     pub(super) fault_table: &'a mut FaultTable,
     pub(super) failure_detector: &'a mut FailureDetector,
     pub(super) inventory: &'a mut Inventory,
+    pub(super) history_queries: &'a mut HistoryQueries,
     pub(super) events: Vec<MaintenanceEvent>,
 }
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 use curlew_crypto::THRESHOLD;
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::history_query::{HistoryQuery, PositionFilter};
 use curlew_messages::maintenance::{
     CensusStart, JobId, Losses, MaintenanceEvent, PositionSet, TOTALS_START,
     count_firms_by_position,
@@ -19,18 +20,21 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::driver::RangeTask;
+use super::history_queries::HistoryQueries;
 use super::round::count_firms;
 
-/// It bounds the record to about 3 MB of a snapshot.
+/// It bounds the cache to about 3 MB of a snapshot.
 const MAX_EMPTY_RANGE_COUNT: usize = 1 << 18;
 /// A census is large, so a task that has failed this often has one only in so many attempts.
 const CENSUS_PERIOD: u32 = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Inventory {
-    /// Positions without a row: refused, written off or erased. One that is missing here can only keep
-    /// a task unfinished.
+    /// A cache of positions without a row: refused, written off or erased. One that is missing here only
+    /// costs a task another attempt.
     empty_positions: RangeSet<u64>,
+    /// The settled positions of censuses whose history is still to be queried.
+    unexamined: RangeSet<u64>,
     /// By running job with a census, the positions that each auditor holds.
     censuses: BTreeMap<JobId, BTreeMap<AuditorId, PositionSet>>,
     /// The events of this block that must follow the starts of their jobs.
@@ -40,21 +44,30 @@ pub(super) struct Inventory {
 
 impl Inventory {
     /// Records that `positions` will never have a row.
-    pub(super) fn record_empty_range(&mut self, positions: Range<u64>) {
+    fn record_empty_range(&mut self, positions: Range<u64>) {
+        // Only the expired positions and the erased totals cannot be queried again.
+        if self.empty_positions.len() >= MAX_EMPTY_RANGE_COUNT {
+            let expired_end = self.empty_positions.get(&0).map_or(0, |range| range.end);
+            self.empty_positions.remove(expired_end..TOTALS_START);
+        }
         if !positions.is_empty() {
             self.empty_positions.insert(positions);
         }
-        // The first range has the expired positions.
-        if self.empty_positions.len() > MAX_EMPTY_RANGE_COUNT
-            && let Some(oldest) = self.empty_positions.iter().nth(1).cloned()
-        {
-            self.empty_positions.remove(oldest);
+    }
+
+    fn record_empty_positions(&mut self, positions: impl Iterator<Item = u64>) {
+        for run in Vec::from_iter(positions).chunk_by(|previous, next| previous + 1 == *next) {
+            self.record_empty_range(run[0]..run[0] + run.len() as u64);
         }
     }
 
-    pub(super) fn record_empty_positions(&mut self, positions: impl Iterator<Item = u64>) {
-        for run in Vec::from_iter(positions).chunk_by(|previous, next| previous + 1 == *next) {
-            self.record_empty_range(run[0]..run[0] + run.len() as u64);
+    /// Finds the positions without a row among the first ones of `unexamined`.
+    pub(super) fn query_history(&mut self, queries: &mut HistoryQueries) {
+        while let Some(range) = self.unexamined.first() {
+            let query = HistoryQuery::new(PositionFilter::WithoutRow, range.clone());
+            let Some(positions) = queries.poll_answer(query) else { return };
+            self.record_empty_positions(positions.iter_range(query.range()));
+            self.unexamined.remove(query.range());
         }
     }
 
@@ -106,6 +119,12 @@ impl Context<'_> {
             && (failure_count < CENSUS_PERIOD || failure_count.is_multiple_of(CENSUS_PERIOD))
         {
             let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
+            let unsettled =
+                RangeSet::from_iter(self.unsettled.iter().map(|it| it.positions.clone()));
+            let ordered = task.range.start..task.range.end.min(self.next_position);
+            if !ordered.is_empty() {
+                self.inventory.unexamined.extend(unsettled.gaps(&ordered));
+            }
             self.inventory.censuses.insert(job, BTreeMap::new());
             self.inventory.pending_events.push(MaintenanceEvent::Census(job, Box::new(start)));
         }
@@ -117,11 +136,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn full_record_keeps_the_expired_and_the_latest_positions() {
-        let (mut inventory, count) = (Inventory::default(), MAX_EMPTY_RANGE_COUNT as u64);
+    fn full_cache_keeps_the_expired_positions_the_erased_totals_and_the_latest_range() {
+        let (mut inventory, count) = (Inventory::default(), MAX_EMPTY_RANGE_COUNT as u64 - 2);
         inventory.apply_event(&MaintenanceEvent::Expired(10));
+        inventory.record_empty_range(TOTALS_START..TOTALS_START + 1);
         inventory.record_empty_positions((0..count).map(|index| 20 + 2 * index));
         assert_eq!(inventory.empty_positions.len(), MAX_EMPTY_RANGE_COUNT);
-        assert_eq!(Vec::from_iter(inventory.empty_positions.iter().take(2)), [&(0..10), &(22..23)]);
+        inventory.record_empty_range(15..16);
+        let expected = [0..10, 15..16, TOTALS_START..TOTALS_START + 1];
+        assert_eq!(Vec::from_iter(inventory.empty_positions), expected);
     }
 }

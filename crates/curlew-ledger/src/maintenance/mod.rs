@@ -10,6 +10,7 @@ pub mod day;
 mod disk;
 mod driver;
 mod faults;
+mod history_queries;
 mod inventory;
 mod jobs;
 mod membership;
@@ -19,7 +20,6 @@ pub mod reshare;
 mod retention;
 mod round;
 mod services;
-mod upgrade_census;
 pub(crate) mod version_1;
 mod write_off;
 
@@ -44,6 +44,7 @@ pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, Unsettle
 use self::day::Days;
 use self::disk::Disks;
 use self::faults::{FailureDetector, FaultTable};
+use self::history_queries::HistoryQueries;
 use self::inventory::Inventory;
 use self::jobs::Jobs;
 use self::membership::Membership;
@@ -51,7 +52,6 @@ use self::motion::Motions;
 use self::reaudit::Reaudits;
 use self::reshare::Resharing;
 use self::retention::Retention;
-use self::upgrade_census::UpgradeCensus;
 use self::write_off::WriteOffs;
 
 /// The maintenance entries of one block.
@@ -80,8 +80,6 @@ struct Services {
     reaudits: Reaudits,
     write_offs: WriteOffs,
     block_retention: BlockRetention,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
-    upgrade_census: UpgradeCensus,
     /// It runs in place of `checkpoints` while the blocks can be those of release 0.1.0.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     stuck_checkpoint: Option<StuckCheckpoint>,
@@ -98,6 +96,8 @@ pub(crate) struct Maintenance {
     pub(crate) event_height: u64,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     inventory: Inventory,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(crate) history_queries: HistoryQueries,
 }
 
 impl Maintenance {
@@ -106,8 +106,17 @@ impl Maintenance {
             parameters;
         let services =
             Services { days: Days::new(day_windows), block_retention, ..Services::default() };
-        let (jobs, fault_table, failure_detector, inventory) = Default::default();
-        Self { schedule, jobs, fault_table, failure_detector, services, event_height: 0, inventory }
+        let (jobs, fault_table, failure_detector, inventory, history_queries) = Default::default();
+        Self {
+            schedule,
+            jobs,
+            fault_table,
+            failure_detector,
+            services,
+            event_height: 0,
+            inventory,
+            history_queries,
+        }
     }
 
     pub(crate) fn block_retention(&self) -> BlockRetention {
@@ -150,18 +159,7 @@ impl Maintenance {
     }
 
     /// Records the `verdicts` of the `size` transactions of the settled batch at `first_position`.
-    pub(crate) fn settle_batch(
-        &mut self,
-        network: &Network,
-        first_position: u64,
-        size: usize,
-        verdicts: &Outcomes,
-    ) {
-        if network.has_revised_rules() {
-            let indices = IndexSet::from_iter(0..size) - verdicts.indices();
-            self.inventory
-                .record_empty_positions(indices.iter().map(|index| first_position + index as u64));
-        }
+    pub(crate) fn settle_batch(&mut self, first_position: u64, size: usize, verdicts: &Outcomes) {
         let Services { days, checkpoints, .. } = &mut self.services;
         let window_start = checkpoints.find_window_start(first_position);
         let well_formed = days.settle_batch(first_position, window_start, verdicts);
@@ -221,6 +219,7 @@ impl Maintenance {
             services,
             event_height,
             inventory,
+            history_queries,
         } = self;
         let mut context = Context {
             main_path,
@@ -229,6 +228,7 @@ impl Maintenance {
             fault_table,
             failure_detector,
             inventory,
+            history_queries,
             events: Vec::new(),
         };
         step(services, &mut context);

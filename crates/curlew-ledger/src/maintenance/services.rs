@@ -29,7 +29,6 @@ impl Services {
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
             PostBody::Census(held) => {
                 context.inventory.apply_post(job, auditor, held.clone());
-                self.upgrade_census.attempts.apply_post(context, job, auditor, held.clone());
                 self.write_offs.apply_post(context, job, auditor, held);
             }
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
@@ -141,7 +140,8 @@ impl Services {
             Some(checkpoint) => checkpoint.repair.start_jobs(context, &mut self.resharing, false),
             None => self.resharing.start_jobs(context),
         }
-        self.upgrade_census.advance(context, &self.resharing);
+        context.inventory.query_history(context.history_queries);
+        context.history_queries.finish_block();
         context.jobs.clear_waiting();
     }
 }

@@ -35,6 +35,7 @@ impl From<Maintenance> for super::Maintenance {
             services: old.services,
             event_height: old.event_height,
             inventory: Default::default(),
+            history_queries: Default::default(),
         }
     }
 }
@@ -93,7 +94,6 @@ fn convert_services<'de, D: Deserializer<'de>>(source: D) -> Result<super::Servi
         reaudits: old.reaudits.into(),
         write_offs: Default::default(),
         block_retention: Default::default(),
-        upgrade_census: Default::default(),
         stuck_checkpoint,
     })
 }

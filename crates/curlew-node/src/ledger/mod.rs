@@ -222,6 +222,7 @@ impl ReplicaAdapter {
             self.policies.set_latest_policy(policy, content);
         }
         self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
+        self.segments.set_history_queries(self.replica.ledger.list_history_queries());
         if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
             self.network.send_replace(self.replica.ledger.network().clone());
         }

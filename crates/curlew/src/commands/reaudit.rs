@@ -168,22 +168,26 @@ async fn print_reaudit(
     let expired = range.start.max(1)..range.end.min(first_stored_position);
     let hint = ledger_status.as_ref().and_then(|it| find_status(it, rule, version));
     let reader = VerdictReader::new(rule, version, range.clone(), hint);
-    let (status, verdict_count) = print_verdicts(&mut ledger, reader, wait, format).await?;
+    let marks = MarkCounts { first_stored_position, ..MarkCounts::default() };
+    let (status, marks) = print_verdicts(&mut ledger, reader, marks, wait, format).await?;
     recency.context("the re-audit may have further verdicts")?;
     let status = status.with_context(|| {
         format!("no re-audit of {} under policy version {version} was requested", rule.name())
     })?;
-    if let count @ 1.. = ledger.count_payments(list_gaps(&status.requested, expired)).await? {
+    if let count @ 1.. =
+        ledger.count_payments(vec![expired]).await?.saturating_sub(marks.total - marks.stored)
+    {
         print_notice!(
             "warning: the shares of {count} payments in the range have expired, so they have no verdict"
         );
     }
-    // The ledger cannot tell a payment that no holder claims from a refused position, but the index can.
+    // `stranded_count` also covers the expired payments, and the requested ones outside `range`.
+    let range = range.start.max(first_stored_position)..range.end;
     let finished = status.requested.iter().flat_map(|requested| {
         list_gaps(&status.pending, requested.start.max(range.start)..requested.end.min(range.end))
     });
     let omitted_count = match status.count_cancelled() {
-        0 => ledger.count_payments(finished.collect()).await?.saturating_sub(verdict_count),
+        0 => ledger.count_payments(finished.collect()).await?.saturating_sub(marks.stored),
         _ => status.stranded_count,
     };
     if omitted_count > 0 {
@@ -290,14 +294,15 @@ fn open_rows(format: Format) -> std::io::Result<RowWriter> {
     RowWriter::open_stdout(format, &COLUMNS[..count_columns(format)])
 }
 
-/// Returns the last status, unless the ledger has no request, and the number of printed verdicts.
+/// Returns the last status, unless the ledger has no request, and `marks` with the printed verdicts.
 async fn print_verdicts(
     ledger: &mut LedgerReader,
     mut reader: VerdictReader,
+    mut marks: MarkCounts,
     wait: bool,
     format: Format,
-) -> anyhow::Result<(Option<ReauditStatus>, u64)> {
-    let (mut rows, mut marks) = (open_rows(format)?, MarkCounts::default());
+) -> anyhow::Result<(Option<ReauditStatus>, MarkCounts)> {
+    let mut rows = open_rows(format)?;
     let bar = progress::create_estimating_bar("re-auditing");
     let mut notice_timer = progress::NoticeTimer::start();
     let start_height = ledger.session_mut().header().height;
@@ -341,7 +346,7 @@ async fn print_verdicts(
                     "{pending_count} of {position_count} positions are pending; --wait prints all verdicts"
                 );
             }
-            return Ok((reader.status().cloned(), marks.total));
+            return Ok((reader.status().cloned(), marks));
         }
         bar.set_length(position_count);
         bar.set_position(position_count - pending_count);
@@ -371,7 +376,10 @@ async fn print_verdicts(
 /// The numbers of printed verdicts, and of those with the marks that only JSON shows.
 #[derive(Default)]
 struct MarkCounts {
+    first_stored_position: u64,
     total: u64,
+    /// The verdicts from `first_stored_position` on.
+    stored: u64,
     unverified: u64,
     unauthenticated: u64,
 }
@@ -380,6 +388,7 @@ impl MarkCounts {
     fn add_results(&mut self, results: &[RuleResult]) {
         for result in results {
             self.total += 1;
+            self.stored += u64::from(result.position >= self.first_stored_position);
             self.unverified += u64::from(result.is_unverified);
             self.unauthenticated += u64::from(result.is_unauthenticated);
         }

@@ -32,6 +32,7 @@ fn reaudit_reports_the_payments_whose_shares_are_lost_or_expired() {
         assert!(execution.stderr.contains(expected), "{execution:?}");
     }
     assert!(execution.expect_rows().is_empty());
+    assert_eq!(cluster.run_command("status").expect_json()["reaudits"][0]["stranded_count"], 2);
 }
 
 #[tokio::test]

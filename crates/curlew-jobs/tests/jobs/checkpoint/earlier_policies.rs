@@ -41,8 +41,7 @@ fn breach_of_the_second_closing_date_shows_within_sixty_seconds_under_one_policy
 }
 
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_of_the_second_closing_date_shows_within_sixty_seconds_after_policy_changes() {
+fn breach_of_the_second_closing_date_shows_within_sixty_seconds_after_policy_changes() {
     let breach_delay_ms = measure_breach_delay(0, true);
     assert!(breach_delay_ms < 60_000, "breach_delay_ms is {breach_delay_ms}");
 }

@@ -376,3 +376,23 @@ fn dates_close_after_lost_totals_are_written_off() {
     assert_eq!([verdict.written_off, verdict.unauthenticated], [RuleMarks::None; 2]);
     assert_eq!(harness.simulation.get_status().blockage, Default::default());
 }
+
+#[test]
+fn refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgrade() {
+    let mut config = create_config(0, 8);
+    (config.auditor_counts, config.has_revised_rules) = (vec![2; 8], false);
+    let mut harness = Harness::start(config);
+    let positions = harness.pay([(GROUP, 1, 1)]);
+    harness.run_for(300);
+    erase_shares(&harness, positions[0], 7);
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(&positions));
+    write_off(&mut harness, &positions).unwrap();
+    let simulation = &mut harness.simulation;
+    crash_auditors(simulation, &[0, 2, 4, 6, 8].map(AuditorId));
+    simulation.activate_revised_rules();
+    decide_motion(simulation, &Motion::Refresh).unwrap();
+    harness.wait_until(|it| {
+        it.simulation.get_status().campaigns.iter().all(|campaign| campaign.end_time_ms.is_some())
+    });
+}

@@ -286,8 +286,7 @@ fn row_that_a_liar_denies_after_losses_is_reported_as_stranded() {
 }
 
 #[test]
-#[should_panic(expected = "stranded_count omits the payment")]
-fn known_issue_payment_without_any_holder_is_counted_as_stranded() {
+fn payment_without_any_holder_is_counted_as_stranded() {
     let mut simulation = start_with_payments(Config::new(1, 12), 1);
     let holders = simulation.list_rows()[&1].iter().map(|row| NodeId::Auditor(row.0)).collect();
     let crash = simulation.begin_fault(Fault::Crash(holders, DiskState::Empty));

@@ -8,6 +8,7 @@ mod incremental;
 mod outages;
 mod requests;
 mod scheduling;
+mod stranded;
 mod summaries;
 
 use std::collections::BTreeMap;

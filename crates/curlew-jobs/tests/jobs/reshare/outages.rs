@@ -178,8 +178,7 @@ fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
 }
 
 #[test]
-#[should_panic(expected = "the refresh is unfinished")]
-fn known_issue_refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade() {
+fn refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade() {
     let config =
         Config { auditor_counts: vec![2; 12], has_revised_rules: false, ..create_config(0) };
     let mut network = Network::from_config(config, 1);

@@ -193,6 +193,7 @@ impl Checkpoints {
             && context.policy.is_some_and(|policy| {
                 days.is_awaiting_checkpoint()
                     || is_outdated(policy)
+                    || days.has_unreported_date(policy)
                     || age_ms >= context.schedule.checkpoint_interval_ms && has_work(policy)
             });
         if self.windows.needs_seal(context.next_position, age_ms, is_due) {

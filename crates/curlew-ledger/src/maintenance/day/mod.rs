@@ -73,6 +73,10 @@ pub(crate) struct Days {
     /// Whether a close waits for every earlier date, as it does under the revised rules.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     has_total_close_order: bool,
+    /// By date with payments in a stored checkpoint, the policy version under which all of those have
+    /// verdicts, or 0. Only the revised rules record it.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    reported_versions: BTreeMap<SettlementDate, u64>,
 }
 
 fn get_group_limit(member_count: usize) -> usize {

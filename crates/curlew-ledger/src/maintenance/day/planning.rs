@@ -1,6 +1,6 @@
 //! Derives a checkpoint's totals and verdicts from the state of the dates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use curlew_messages::block::PolicyId;
@@ -27,7 +27,7 @@ impl Days {
     ///
     /// A checkpoint has one policy, so a date that was cut off under an earlier one has its own
     /// checkpoints. Those alternate with the ones of `latest_policy`, except while `is_fixing_totals`,
-    /// which takes two in a row.
+    /// which takes two in a row. Missing verdicts go first; see [`Self::find_urgent_policy`].
     pub(in crate::maintenance) fn create_plan(
         &self,
         member_count: usize,
@@ -39,13 +39,17 @@ impl Days {
     ) -> Plan {
         let Range { start, end } = positions;
         let genesis_width = member_count - self.members.added_count();
-        let get_policy =
-            |date| self.progress.get(&date).and_then(|it| it.policy).unwrap_or(latest_policy);
-        let is_due =
-            |&date: &_| !is_policy_new || is_fixing_totals || get_policy(date) == latest_policy;
+        let get_policy = |date| self.get_policy(date, latest_policy);
+        let urgent =
+            self.find_urgent_policy(&positions, latest_policy).filter(|_| !is_fixing_totals);
+        let is_due = |&date: &_| match urgent {
+            Some((policy, has_successor)) => get_policy(date) == policy && !has_successor,
+            None => !is_policy_new || is_fixing_totals || get_policy(date) == latest_policy,
+        };
         let [fixed_date, closed_date] = [Phase::CutOff, Phase::Closing]
             .map(|phase| self.find_settled_date(&phase, end).filter(is_due));
-        let policy = closed_date.or(fixed_date).map_or(latest_policy, get_policy);
+        let intraday_policy = urgent.map_or(latest_policy, |(policy, _)| policy);
+        let policy = closed_date.or(fixed_date).map_or(intraday_policy, get_policy);
         let fixed_date = fixed_date.filter(|&date| get_policy(date) == policy);
         let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
         let mut statements: Vec<_> = self.closings.list_statements().collect();
@@ -57,7 +61,9 @@ impl Days {
                         FlowCount { width: genesis_width + added_count, count }
                     });
                 payment_counts.push(flow_counts.collect());
-                let has_changed = is_policy_new || count > state.count_payments(start);
+                let has_changed = is_policy_new
+                    || count > state.count_payments(start)
+                    || self.is_unreported(group.date, latest_policy);
                 let is_subject =
                     get_policy(group.date) == policy && Some(group.date) != closed_date;
                 intraday.extend((has_changed && is_subject).then_some(group));
@@ -94,8 +100,80 @@ impl Days {
         }
     }
 
+    fn get_policy(&self, date: SettlementDate, latest_policy: PolicyId) -> PolicyId {
+        self.progress.get(&date).and_then(|it| it.policy).unwrap_or(latest_policy)
+    }
+
+    /// Whether a stored checkpoint has payments of `date` that lack a verdict under the date's policy.
+    fn is_unreported(&self, date: SettlementDate, latest_policy: PolicyId) -> bool {
+        let expected_version = self.get_policy(date, latest_policy).version;
+        self.reported_versions.get(&date).is_some_and(|&version| version != expected_version)
+    }
+
+    /// Whether some date needs a checkpoint for the verdicts of payments that are in the totals already.
+    pub(in crate::maintenance) fn has_unreported_date(&self, latest_policy: PolicyId) -> bool {
+        self.reported_versions.keys().any(|&date| self.is_unreported(date, latest_policy))
+    }
+
+    /// Returns the dates with payments below the end of `positions`, and whether each lacks verdicts once
+    /// the totals include `positions`.
+    fn list_paid_dates(
+        &self,
+        positions: &Range<u64>,
+        latest_policy: PolicyId,
+    ) -> BTreeMap<SettlementDate, bool> {
+        let mut dates = BTreeMap::new();
+        for (&Group { date, .. }, state) in &self.groups {
+            if let count @ 1.. = state.count_payments(positions.end) {
+                *dates.entry(date).or_insert_with(|| self.is_unreported(date, latest_policy)) |=
+                    count > state.count_payments(positions.start);
+            }
+        }
+        dates
+    }
+
+    /// If a date waits for verdicts because of another policy, returns the policy of the next checkpoint, and
+    /// whether a further policy waits. Such a checkpoint neither fixes nor closes a date.
+    fn find_urgent_policy(
+        &self,
+        positions: &Range<u64>,
+        latest_policy: PolicyId,
+    ) -> Option<(PolicyId, bool)> {
+        let mut waiting = Vec::new();
+        for (date, lacks_verdicts) in self.list_paid_dates(positions, latest_policy) {
+            let policy = self.get_policy(date, latest_policy);
+            // A checkpoint has skipped the date. New payments or policies alone must not starve a close.
+            let is_skipped = self.reported_versions.get(&date) == Some(&0);
+            if self.has_total_close_order
+                && (is_skipped || lacks_verdicts && policy != latest_policy)
+            {
+                waiting.push((!is_skipped, policy));
+            }
+        }
+        let &(_, policy) =
+            waiting.iter().min_by_key(|(is_new, policy)| (*is_new, policy.version))?;
+        Some((policy, waiting.iter().any(|&(_, other)| other != policy)))
+    }
+
+    /// Records the dates whose verdicts `plan` gives, and those that it skips.
+    fn record_verdicts(&mut self, plan: &Plan, latest_policy: PolicyId) {
+        let mut dates = self.list_paid_dates(&plan.positions, latest_policy);
+        dates.retain(|&date, _| Some(date) != plan.closed_date);
+        let subjects = BTreeSet::from_iter(plan.intraday.iter().map(|group| group.date));
+        let get_version = |(date, lacks_verdicts)| match (subjects.contains(&date), lacks_verdicts)
+        {
+            (true, _) => (date, plan.policy.version),
+            (false, true) => (date, 0),
+            (false, false) => (date, self.get_policy(date, latest_policy).version),
+        };
+        self.reported_versions = dates.into_iter().map(get_version).collect();
+    }
+
     /// Records that `plan` is stored, and moves the dates that it names to their next phases.
     pub(in crate::maintenance) fn finish_plan(&mut self, context: &mut Context<'_>, plan: &Plan) {
+        if let Some(policy) = context.policy.filter(|_| context.network.has_revised_rules()) {
+            self.record_verdicts(plan, policy);
+        }
         self.merge_counts(plan.positions.end);
         if let Some(date) = plan.fixed_date {
             self.fix_totals(context, date);

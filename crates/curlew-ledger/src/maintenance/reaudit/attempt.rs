@@ -70,7 +70,10 @@ enum Step {
 pub(super) struct Progress {
     pub(super) verdict_count: u64,
     pub(super) failure_count: u64,
+    /// The estimate from the claims, which only the rules of release 0.2.0 use.
     pub(super) stranded_count: u64,
+    /// The positions that have a verdict now or are `undecided`.
+    pub(super) held: PositionSet,
     /// The positions without a verdict; `None` if the claims did not show which exist.
     pub(super) undecided: Option<PositionSet>,
     /// The committees of some rows whose evaluations aborted.
@@ -346,6 +349,7 @@ impl Assignment {
             verdict_count: verdicts.len() as u64,
             failure_count: verdicts.iter().filter(|verdict| !verdict.passes).count() as u64,
             stranded_count: self.stranded_count,
+            held: self.held.clone(),
             undecided: Some(self.held.subtract(&decided)),
             aborted_committees: list_committees(
                 network,

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::baselines::Baselines;
 use self::request::Reaudit;
+use self::request::stranded::ExpiredPrefix;
 use super::Context;
 use super::reshare::Resharing;
 
@@ -75,6 +76,8 @@ pub(crate) struct Reaudits {
     reaudits: Vec<Reaudit>,
     policies: PolicyHistory,
     baselines: BTreeMap<Rule, Baselines>,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    expired_prefix: ExpiredPrefix,
 }
 
 impl Reaudits {
@@ -90,10 +93,14 @@ impl Reaudits {
         if Some(rule_version.policy) != context.policy {
             return Err(format!("policy version {} is not in force", rule_version.policy.version));
         }
-        let range = range.start.max(resharing.retained_start)..range.end.min(context.next_position);
-        if range.is_empty() {
+        let end = range.end.min(context.next_position);
+        if range.start.max(resharing.retained_start) >= end {
             return Err("no stored transaction is in the range".into());
         }
+        // Expired payments count as stranded. Positions start at 1.
+        let min_start =
+            if context.network.has_revised_rules() { 1 } else { resharing.retained_start };
+        let range = range.start.max(min_start)..end;
         let others = self.reaudits.iter().filter(|reaudit| reaudit.rule_version() != rule_version);
         if others.filter(|reaudit| !reaudit.is_finished()).count() >= MAX_UNFINISHED_COUNT {
             return Err(format!(
@@ -177,8 +184,12 @@ impl Reaudits {
                 reaudit.preempt_jobs(context);
             }
             if context.network.has_revised_rules() {
-                reaudit.remove_expired(context, resharing);
+                reaudit.remove_expired(context, resharing, &self.expired_prefix);
+                reaudit.count_stranded(context);
             }
+        }
+        if context.network.has_revised_rules() {
+            self.expired_prefix.advance(context, resharing.retained_start);
         }
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
         if self.reaudits.iter().map(Reaudit::running_job_count).sum::<usize>() < max_job_count {

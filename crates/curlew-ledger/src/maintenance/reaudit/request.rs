@@ -2,9 +2,10 @@
 
 mod expiry;
 mod scheduling;
+pub(super) mod stranded;
 pub(super) mod version_1;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_crypto::COMMITTEE_SIZE;
@@ -13,7 +14,7 @@ use curlew_messages::maintenance::reaudit::{
     JobOptions, ReauditEvent, ReauditPost, ReauditStatus, RuleVersion, Start, list_gaps,
     merge_ranges,
 };
-use curlew_messages::maintenance::{JobId, MaintenanceEvent};
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet};
 use serde::{Deserialize, Serialize};
 
 use super::PolicyHistory;
@@ -43,6 +44,8 @@ const BACKOFF: Backoff =
 const TARGET_DURATION_MS: Range<u64> = 6000..12_000;
 /// No new range is started while this many tasks wait for a retry.
 const MAX_RETRY_COUNT: usize = 64;
+/// No job starts while this many sets of skipped positions, of up to 16 KB, wait for the history.
+const MAX_SKIPPED_SET_COUNT: usize = 256;
 /// The most disjoint ranges that requests can leave.
 const MAX_REQUESTED_RANGE_COUNT: usize = 256;
 /// A resharing that takes longer is cancelled, so that the rows that it moved get their verdicts.
@@ -70,6 +73,9 @@ pub(super) struct Reaudit {
     has_fixed_rank: bool,
     itemized_until_ms: u64,
     multiplication_budget: u64,
+    /// Positions that get no verdict. They are pending until `stranded_count` includes their payments.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    skipped: VecDeque<ReauditTask>,
 }
 
 impl Reaudit {
@@ -95,6 +101,7 @@ impl Reaudit {
             has_fixed_rank: false,
             itemized_until_ms: 0,
             multiplication_budget: BUDGET.initial_size,
+            skipped: VecDeque::new(),
         }
     }
 
@@ -107,7 +114,8 @@ impl Reaudit {
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.is_cancelled || self.waiting.is_empty() && self.running.job_count() == 0
+        self.is_cancelled
+            || self.waiting.is_empty() && self.skipped.is_empty() && self.running.job_count() == 0
     }
 
     pub(super) fn get_status(&self) -> ReauditStatus {
@@ -118,7 +126,9 @@ impl Reaudit {
             return ReauditStatus { retry_count, ..self.status.clone() };
         }
         ReauditStatus {
-            pending: merge_ranges(tasks().map(|task| task.range.clone()).collect()),
+            pending: merge_ranges(
+                tasks().chain(&self.skipped).map(|task| task.range.clone()).collect(),
+            ),
             retry_count: tasks().flat_map(|task| &task.details).map(|set| set.len() as u64).sum(),
             ..self.status.clone()
         }
@@ -206,6 +216,7 @@ impl Reaudit {
         let retry_count = self.waiting.values().filter(|task| task.details.is_some()).count();
         let is_ready = |task: &&ReauditTask| {
             task.retry.is_due(context.now.time_ms)
+                && self.skipped.len() < MAX_SKIPPED_SET_COUNT
                 && (task.details.is_some() || retry_count < MAX_RETRY_COUNT)
         };
         for start in
@@ -307,7 +318,13 @@ impl Reaudit {
         let (now_ms, has_verdicts) = (context.now.time_ms, progress.verdict_count > 0);
         self.status.verdict_count += progress.verdict_count;
         self.status.failure_count += progress.failure_count;
-        self.status.stranded_count += progress.stranded_count;
+        if !context.network.has_revised_rules() {
+            self.status.stranded_count += progress.stranded_count;
+        } else if progress.undecided.is_some() {
+            let positions = task.details.clone().unwrap_or_else(|| task.range.clone().collect());
+            let skipped = positions.subtract(&progress.held);
+            self.skipped.extend(find_span(&skipped).map(|it| ReauditTask::new(it, Some(skipped))));
+        }
         let may_shrink = self.multiplication_budget > BUDGET.min_size;
         self.multiplication_budget = adapt_budget(self.multiplication_budget, &progress);
 
@@ -321,10 +338,10 @@ impl Reaudit {
             self.itemized_until_ms = now_ms + ITEMIZED_PERIOD_MS;
         }
         if let Some(undecided) = progress.undecided {
-            let Some((first, last)) = undecided.iter().next().zip(undecided.iter().last()) else {
+            let Some(range) = find_span(&undecided) else {
                 return;
             };
-            (task.range, task.details) = (first..last + 1, Some(undecided));
+            (task.range, task.details) = (range, Some(undecided));
             if is_summarized {
                 return self.add_task(ReauditTask::new(task.range, task.details));
             }
@@ -347,6 +364,11 @@ impl Reaudit {
         }
         self.add_task(task);
     }
+}
+
+/// Returns the shortest range that contains `positions`, unless there is none.
+fn find_span(positions: &PositionSet) -> Option<Range<u64>> {
+    Some(positions.iter().next()?..positions.iter().last()? + 1)
 }
 
 fn count_positions(task: &ReauditTask) -> u64 {

@@ -6,8 +6,8 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::reaudit::{Endorsement, RuleVersion, SignedSummary, SummaryPlan};
+use curlew_messages::maintenance::{MaintenanceEvent, PositionSet};
 
 use super::attempt::Progress;
 use crate::maintenance::Context;
@@ -62,7 +62,9 @@ pub(super) fn record_summary(
     if verdict_count > 0 {
         context.emit(MaintenanceEvent::ReauditSummarized(Box::new(signed)));
     }
+    let unclaimed = summary.skipped.subtract(&summary.undecided);
     Some(Progress {
+        held: PositionSet::from_iter(plan.range.clone()).subtract(&unclaimed),
         verdict_count,
         failure_count: summary.failed.len() as u64,
         undecided: Some(summary.undecided.clone()),

@@ -174,7 +174,7 @@ pub struct ReauditStatus {
     /// The transactions that await a resharing and another attempt. If nothing is pending, it is
     /// [`Self::count_cancelled`].
     pub retry_count: u64,
-    /// The transactions that fewer than 4 firms claimed, so that they get no verdict.
+    /// The accepted payments that get no verdict, because they have expired or fewer than 4 firms hold them.
     pub stranded_count: u64,
 }
 

@@ -1,6 +1,7 @@
 //! The pending positions of a re-audit at the end of their retention period.
 
-use super::{Reaudit, count_positions};
+use super::Reaudit;
+use super::stranded::ExpiredPrefix;
 use crate::maintenance::Context;
 use crate::maintenance::reshare::Resharing;
 
@@ -11,12 +12,12 @@ impl Reaudit {
         running.chain(self.waiting.keys().next().copied()).min().filter(|_| !self.is_cancelled)
     }
 
-    /// Counts the positions that expired during a cancellation as stranded. No auditor would claim them, so
-    /// a job would take them for refused ones.
+    /// Skips the positions that expired before their request or during a cancellation.
     pub(in crate::maintenance::reaudit) fn remove_expired(
         &mut self,
         context: &mut Context<'_>,
         resharing: &mut Resharing,
+        prefix: &ExpiredPrefix,
     ) {
         let (retained_start, mut has_changed) = (resharing.retained_start, false);
         while !self.is_cancelled
@@ -27,7 +28,8 @@ impl Reaudit {
                 Some(remainder) => self.add_task(remainder),
                 None => std::mem::take(&mut task.retry).cancel_repair(resharing),
             }
-            self.status.stranded_count += count_positions(&task);
+            self.status.stranded_count += prefix.trim_task(&mut task);
+            self.skipped.extend((task.len() > 0).then_some(task));
             has_changed = true;
         }
         if has_changed {

@@ -88,6 +88,7 @@ impl super::Reaudit {
             has_fixed_rank: true,
             itemized_until_ms: 0,
             multiplication_budget: old.multiplication_budget,
+            skipped: Default::default(),
         }
     }
 }

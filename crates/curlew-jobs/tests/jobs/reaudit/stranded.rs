@@ -1,0 +1,73 @@
+//! `stranded_count` is the number of requested payments that get no verdict.
+
+use curlew_messages::FirmId;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::history_query::{HistoryQuery, HistoryReport, PositionFilter};
+use curlew_messages::maintenance::{PositionSet, Schedule};
+use curlew_rules::MemberId;
+use curlew_store::vault::{Change, Vault};
+
+use super::*;
+use crate::support::submit_refused_payments;
+
+fn erase_shares(simulation: &Simulation, position: u64, share_count: usize) {
+    for &(holder, _) in &simulation.list_rows()[&position][..share_count] {
+        let vault = simulation.get_vault(holder);
+        vault.apply(vault.get_height(), &[Change::Erase(position..position + 1)]).unwrap();
+    }
+}
+
+/// Re-audits all positions, and returns `verdict_count` and `stranded_count`.
+fn run_reaudit(simulation: &mut Simulation) -> (u64, u64) {
+    let rule_version = get_latest_version(simulation, Rule::Sanctions);
+    request_reaudit(simulation, rule_version, ALL_POSITIONS).unwrap();
+    let status = wait_until_finished(simulation);
+    (status.verdict_count, status.stranded_count)
+}
+
+#[test]
+fn lost_payments_count_and_refused_positions_do_not_on_either_side_of_the_upgrade() {
+    for has_revised_rules in [true, false] {
+        let simulation =
+            &mut start_with_payments(Config { has_revised_rules, ..Config::new(1, 8) }, 5);
+        submit_refused_payments(simulation);
+        if !has_revised_rules {
+            simulation.activate_revised_rules();
+        }
+        (1..=4).for_each(|position| erase_shares(simulation, position, 3 + position as usize));
+        assert_eq!(run_reaudit(simulation), (5, 4), "has_revised_rules is {has_revised_rules}");
+    }
+}
+
+#[test]
+fn payments_that_expired_before_the_request_count_although_their_blocks_are_pruned() {
+    let mut config = Config { block_retention_ms: Some(8000), ..Config::new(1, 7) };
+    let schedule = Schedule { checkpoint_interval_ms: 2000, ..config.schedule };
+    config.schedule = Schedule { retention_ms: Some(2000), ..schedule };
+    let simulation = &mut start_with_payments(config, 3);
+    submit_refused_payments(simulation);
+    assert!(run_until(simulation, TIMEOUT_MS, |it| {
+        it.get_status().positions.is_empty() && it.get_floor().position > 1
+    }));
+    decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
+    simulation.submit_payments(MemberId(0), 2, 3);
+    simulation.run_for(3000);
+    assert_eq!(run_reaudit(simulation), (2, 7));
+}
+
+#[test]
+fn lying_ledger_nodes_hide_no_stranded_payment() {
+    let simulation = &mut start_with_payments(Config::new(1, 7), 1);
+    erase_shares(simulation, 1, 7);
+    let rule_version = get_latest_version(simulation, Rule::Sanctions);
+    request_reaudit(simulation, rule_version, ALL_POSITIONS).unwrap();
+    let query = HistoryQuery::new(PositionFilter::WithoutPayment, 1..2);
+    for _ in 0..300 {
+        for firm in [0, 1].map(FirmId) {
+            let report = HistoryReport { firm, query, positions: PositionSet::from_iter([1]) };
+            simulation.add_entry(simulation.fixture().sign_entry(EntryBody::HistoryReport(report)));
+        }
+        simulation.run_for(10);
+    }
+    assert_eq!(wait_until_finished(simulation).stranded_count, 1);
+}

@@ -1,0 +1,80 @@
+//! Counts the payments that a re-audit leaves without a verdict. The auditors' claims do not distinguish
+//! them from refused positions and statements, so the ledger queries the history.
+
+use curlew_messages::history_query::{HistoryQuery, PositionFilter};
+use serde::{Deserialize, Serialize};
+
+use super::{Reaudit, ReauditTask};
+use crate::maintenance::Context;
+
+/// A prefix of the expired positions, whose payments are counted once for all re-audits.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::maintenance::reaudit) struct ExpiredPrefix {
+    end: u64,
+    payment_count: u64,
+}
+
+impl ExpiredPrefix {
+    /// Extends the prefix toward `retained_start`, by queries of the greatest length only.
+    pub(in crate::maintenance::reaudit) fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        retained_start: u64,
+    ) {
+        let query =
+            HistoryQuery::new(PositionFilter::WithoutPayment, self.end.max(1)..retained_start);
+        let range = query.range();
+        if range.end < retained_start
+            && let Some(others) = context.history_queries.poll_answer(query)
+        {
+            self.payment_count += (range.end - range.start).saturating_sub(others.len() as u64);
+            self.end = range.end;
+        }
+    }
+
+    /// Removes the prefix from `task` if that has all its positions, and returns the removed payments' number.
+    pub(super) fn trim_task(&self, task: &mut ReauditTask) -> u64 {
+        if task.details.is_some() || task.range.start > 1 || task.range.end < self.end {
+            return 0;
+        }
+        task.range.start = task.range.start.max(self.end);
+        self.payment_count
+    }
+}
+
+impl Reaudit {
+    /// Adds the payments among the first skipped positions to `stranded_count`, once they are known.
+    pub(in crate::maintenance::reaudit) fn count_stranded(&mut self, context: &mut Context<'_>) {
+        let mut has_changed = false;
+        while let Some(task) = self.skipped.front_mut() {
+            let query = HistoryQuery::new(PositionFilter::WithoutPayment, task.range.clone());
+            let Some(others) = context.history_queries.poll_answer(query) else { break };
+            let remainder = task.split_off(query.range().end);
+            self.status.stranded_count += match &task.details {
+                Some(positions) => positions.subtract(&others).len() as u64,
+                None => task.len().saturating_sub(others.len() as u64),
+            };
+            self.skipped.pop_front();
+            self.skipped.extend(remainder);
+            has_changed = true;
+        }
+        if has_changed {
+            self.emit_status(context);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_counts_only_for_a_task_with_all_its_positions() {
+        let prefix = ExpiredPrefix { end: 100, payment_count: 70 };
+        let results = [1..150, 1..100, 1..99, 2..150].map(|range| {
+            let mut task = ReauditTask::new(range, None);
+            (prefix.trim_task(&mut task), task.range)
+        });
+        assert_eq!(results, [(70, 100..150), (70, 100..100), (0, 1..99), (0, 2..150)]);
+    }
+}
