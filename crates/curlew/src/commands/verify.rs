@@ -20,10 +20,13 @@ use serde_json::{Value, json};
 
 use self::document::Document;
 use crate::bulk::{Documents, read_documents};
-use crate::output::{Format, RowWriter, print_object};
+use crate::output::{Cell, Format, RowWriter, print_object};
 
-/// The claims that a row shows as text. Each kind of certificate has some of them.
-const CLAIM_COLUMNS: [&str; 8] = [
+/// The fields of a row. Each kind of certificate has some of the claims among them.
+const COLUMNS: [&str; 19] = [
+    "index",
+    "valid",
+    "position",
     "member",
     "well_formed",
     "counterparty_limit",
@@ -32,6 +35,14 @@ const CLAIM_COLUMNS: [&str; 8] = [
     "verdict",
     "daily_exposure",
     "daily_conservation",
+    "provisional",
+    "error",
+    "currency",
+    "settlement_date",
+    "policy_version",
+    "unverified",
+    "unauthenticated",
+    "written_off",
 ];
 
 #[derive(Args)]
@@ -68,23 +79,19 @@ pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::
             return Ok(print_object(format, &Verification { valid: true, claims })?);
         }
     };
-    let columns = [&["index", "valid", "position"][..], &CLAIM_COLUMNS, &["provisional", "error"]];
-    let (mut chunks, mut rows) = (pin!(chunks), RowWriter::open_stdout(format, &columns.concat())?);
-    let (mut count, mut invalid_count) = (0, 0);
+    let (mut chunks, mut rows) = (pin!(chunks), RowWriter::open_stdout(format, &COLUMNS)?);
+    let (mut count, mut invalid_count) = (0u64, 0);
     while let Some(documents) = chunks.try_next().await? {
         for result in map_in_parallel(documents, 1, verify) {
-            let error = result.as_ref().err().map(|error| format!("{error:#}"));
-            let claims = result.unwrap_or_default();
-            let mut cells =
-                vec![count.into(), error.is_none().into(), claims["position"].as_u64().into()];
-            cells
-                .extend(CLAIM_COLUMNS.map(|name| crate::output::Cell::from(claims[name].as_str())));
-            cells.extend_from_slice(&[
-                claims["provisional"].as_bool().into(),
-                error.as_deref().into(),
-            ]);
-            rows.write_row(&cells)?;
-            (count, invalid_count) = (count + 1u64, invalid_count + u64::from(error.is_some()));
+            let is_valid = result.is_ok();
+            let mut row = result.unwrap_or_else(|error| json!({"error": format!("{error:#}")}));
+            (row["index"], row["valid"]) = (count.into(), is_valid.into());
+            rows.write_row(&COLUMNS.map(|name| match &row[name] {
+                Value::String(text) => Cell::Text(text),
+                Value::Bool(value) => Cell::Boolean(*value),
+                value => value.as_u64().into(),
+            }))?;
+            (count, invalid_count) = (count + 1, invalid_count + u64::from(!is_valid));
         }
     }
     rows.finish()?;

@@ -35,4 +35,13 @@ fn day_closes_after_the_write_off_that_the_status_names() {
     let report = cluster.run_command("day report 2027-01-08").expect_rows();
     assert_eq!(select_columns(&report, &["daily_conservation_marks"]), [["written_off"]; 3]);
     assert_eq!(select_columns(&report, &["daily_exposure"]), [["fail"], ["pass"], ["pass"]]);
+
+    let export = cluster.run_command("day certificate 2027-01-08 --member m02 --currency EUR");
+    cluster.write_file("certificates.json", format!("[{}]", export.expect_success()));
+    let rows = cluster
+        .run_offline("verify certificates.json --genesis cluster/genesis.json --output json");
+    assert_eq!(
+        select_columns(&rows.expect_rows(), &["settlement_date", "currency", "written_off"]),
+        [["2027-01-08", "EUR", "daily_conservation"]]
+    );
 }
