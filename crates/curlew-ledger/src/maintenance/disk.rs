@@ -39,6 +39,9 @@ struct DiskState {
     /// The interval after the start of the latest repair, and its end.
     repair_interval_ms: u64,
     repair_due_ms: u64,
+    /// Whether the disk of the latest recorded loss is an old copy, which still has some shares.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    has_old_copy: bool,
 }
 
 impl DiskState {
@@ -67,23 +70,10 @@ impl DiskState {
     }
 }
 
-/// Records that `auditor` has an old copy of its disk, which is a loss of all its shares. If that could
-/// strand a row, it is corruption at all positions instead, so the shares on the copy take part in the repair.
-fn record_old_disk(context: &mut Context<'_>, resharing: &mut Resharing, auditor: AuditorId) {
-    let lost = Vec::from_iter(resharing.losses.iter().map(|(lost, _)| lost).chain([auditor]));
-    if !context.network.has_revised_rules()
-        || count_firms(context.network, lost) <= MAX_LOST_FIRM_COUNT
-    {
-        return resharing.record_disk_loss(context, auditor);
-    }
-    resharing.record_corruption(auditor, 0..u64::MAX);
-    let (height, finding) = (context.now.height, DiskFinding::Corruption(0..u64::MAX));
-    context.emit(MaintenanceEvent::DiskRecorded(DiskReport {
-        auditor,
-        height,
-        nonce: u64::MAX,
-        finding,
-    }));
+/// Whether the unrepaired losses and corruption can leave a row with fewer than 4 holders.
+fn may_strand_rows(context: &Context<'_>, resharing: &Resharing) -> bool {
+    let lost = resharing.losses.iter().map(|(auditor, _)| auditor);
+    count_firms(context.network, lost.chain(resharing.list_corrupt())) > MAX_LOST_FIRM_COUNT
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -111,7 +101,8 @@ impl Disks {
         self.record_counter(auditor, counter);
     }
 
-    /// Records the losses that late reports have shown, and starts the repairs that are due.
+    /// Records the losses that late reports have shown, withdraws those of old copies whose shares may be
+    /// needed, and starts the repairs that are due.
     pub(super) fn record_late_losses(
         &mut self,
         context: &mut Context<'_>,
@@ -121,11 +112,17 @@ impl Disks {
             if state.has_unrecorded_loss && state.may_record_loss(context) {
                 state.has_unrecorded_loss = false;
                 if !resharing.losses.is_permanent(auditor) {
-                    record_old_disk(context, resharing, auditor);
+                    resharing.record_disk_loss(context, auditor);
+                    state.has_old_copy = context.network.has_revised_rules();
                 }
+            }
+            if state.has_old_copy && may_strand_rows(context, resharing) {
+                state.has_old_copy = false;
+                resharing.withdraw_loss(auditor);
             }
             state.start_due_repair(context, resharing, auditor);
         }
+        resharing.repeat_stranded_repairs(context);
     }
 
     pub(super) fn apply_report(
@@ -155,10 +152,8 @@ impl Disks {
             DiskFinding::Start(counter) => {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
-                    match counter.count {
-                        0 => resharing.record_disk_loss(context, auditor),
-                        _ => record_old_disk(context, resharing, auditor),
-                    }
+                    resharing.record_disk_loss(context, auditor);
+                    state.has_old_copy = counter.count > 0 && context.network.has_revised_rules();
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
                 }
                 (state.counter, state.start) = (*counter, Some((now.height, counter.count)));

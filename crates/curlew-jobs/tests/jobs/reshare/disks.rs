@@ -117,14 +117,48 @@ fn many_old_disks_keep_the_shares_that_they_have() {
         let nodes = auditors.into_iter().map(NodeId::Auditor).collect();
         let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
         simulation.end_fault(crash);
-        simulation.run_for(10_000);
-        assert!(network.wait_for_campaigns(TIMEOUT_MS));
-        for (&position, rows) in network.simulation.list_rows().range(1..31) {
-            let repaired = rows.iter().filter(|(_, row)| row.info.generation > height);
-            let shares = Vec::from_iter(repaired.map(to_share));
-            assert_eq!(shares.len(), 7, "position {position} is stranded");
-            assert_eq!(combine_shares(&shares), network.get_secret(position));
+        assert_first_rows_move(&mut network, height);
+    }
+}
+
+/// Asserts that the first 30 payments get 7 correct shares of a generation above `height`.
+fn assert_first_rows_move(network: &mut Network, height: u64) {
+    network.simulation.run_for(10_000);
+    assert!(network.wait_for_campaigns(TIMEOUT_MS));
+    for (&position, rows) in network.simulation.list_rows().range(1..31) {
+        let repaired = rows.iter().filter(|(_, row)| row.info.generation > height);
+        let shares = Vec::from_iter(repaired.map(to_share));
+        assert_eq!(shares.len(), 7, "position {position} is stranded");
+        assert_eq!(combine_shares(&shares), network.get_secret(position));
+    }
+}
+
+#[test]
+fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
+    use DiskState::{Empty, Old};
+
+    for restarts in [
+        [(0..2, Old), (2..4, Empty)],
+        [(0..1, Old), (1..4, Empty)],
+        [(0..4, Empty), (0..4, Old)],
+        [(0..4, Empty), (0..1, Old)],
+    ] {
+        let mut network = Network::start(3, 30);
+        let simulation = &mut network.simulation;
+        let auditors = Vec::from_iter(simulation.list_rows()[&1][..4].iter().map(|row| row.0));
+        auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+        add_payments(simulation);
+        let height = simulation.blocks().len() as u64;
+        let nodes = Vec::from_iter(auditors.into_iter().map(NodeId::Auditor));
+        let others = nodes[restarts[0].0.end..].to_vec();
+        let mut outage = Some(simulation.begin_fault(Fault::Crash(others, Empty)));
+        for (index, (range, disk_state)) in restarts.into_iter().enumerate() {
+            let crash = simulation.begin_fault(Fault::Crash(nodes[range].to_vec(), disk_state));
+            let faults = outage.take_if(|_| index == 1).into_iter().chain([crash]);
+            faults.for_each(|fault| simulation.end_fault(fault));
+            simulation.run_for(60_000);
         }
+        assert_first_rows_move(&mut network, height);
     }
 }
 

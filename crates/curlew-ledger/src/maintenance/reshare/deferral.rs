@@ -5,7 +5,7 @@ use std::ops::Range;
 use curlew_messages::genesis::AuditorId;
 use serde::{Deserialize, Serialize};
 
-use super::Resharing;
+use super::{Campaign, Losses, Purpose, Resharing};
 use crate::maintenance::Context;
 
 /// One auditor's findings since the start of its latest repair.
@@ -14,6 +14,10 @@ pub(super) struct DeferredRepair {
     loss_height: Option<u64>,
     /// The intervals between findings and between repairs bound its length.
     pub(super) corrupt_ranges: Vec<Range<u64>>,
+}
+
+fn repairs_loss(campaign: &Campaign) -> bool {
+    matches!(campaign.status.purpose, Purpose::Loss(_))
 }
 
 impl Resharing {
@@ -27,6 +31,37 @@ impl Resharing {
     /// Records that some rows of `auditor` in `range` are corrupt.
     pub(crate) fn record_corruption(&mut self, auditor: AuditorId, range: Range<u64>) {
         self.deferred_repairs.entry(auditor).or_default().corrupt_ranges.push(range);
+    }
+
+    /// Replaces an unrepaired loss of `auditor` with corruption at all positions, so that the shares that it
+    /// claims take part in repairs. A declared loss stays.
+    pub(crate) fn withdraw_loss(&mut self, auditor: AuditorId) {
+        let height = self.losses.get_first_generation(auditor);
+        if height == 0 || self.losses.is_permanent(auditor) {
+            return;
+        }
+        let loss = Losses::from_iter([(auditor, height)]);
+        self.losses.remove_repaired(&loss);
+        for campaign in self.campaigns.values_mut().filter(|it| repairs_loss(it)) {
+            campaign.losses.remove_repaired(&loss);
+        }
+        self.deferred_repairs.remove(&auditor);
+        self.record_corruption(auditor, 0..u64::MAX);
+        self.has_withdrawn_loss = true;
+    }
+
+    /// Repairs the remaining losses once more, since their campaigns may have stranded rows that have 4
+    /// holders after [`Self::withdraw_loss`].
+    pub(crate) fn repeat_stranded_repairs(&mut self, context: &Context<'_>) {
+        if !self.has_withdrawn_loss || self.campaigns.values().any(repairs_loss) {
+            return;
+        }
+        self.has_withdrawn_loss = false;
+        let auditors = Vec::from_iter(self.losses.iter().map(|(auditor, _)| auditor));
+        if !auditors.is_empty() {
+            let scope = self.create_full_scope(context, Vec::new());
+            self.start_campaign(context, Purpose::Loss(auditors), scope, self.losses.clone());
+        }
     }
 
     /// Starts the campaigns for the recorded findings of `auditor`, and returns whether it had any.

@@ -69,6 +69,9 @@ pub(crate) struct Resharing {
     last_refresh_ms: u64,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     deferred_repairs: BTreeMap<AuditorId, DeferredRepair>,
+    /// Whether a loss was withdrawn since the last block without a loss campaign.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    has_withdrawn_loss: bool,
 }
 
 impl Default for Resharing {
@@ -88,6 +91,7 @@ impl Default for Resharing {
             missing_seats_due_ms: None,
             last_refresh_ms: 0,
             deferred_repairs: BTreeMap::new(),
+            has_withdrawn_loss: false,
         }
     }
 }
