@@ -57,6 +57,7 @@ impl Gateway {
             currency: CURRENCY,
             settlement_date: NO_PAYMENT_DATE,
             screening_keys: PaymentKeys::default(),
+            id_digest: None,
         };
         let tag_payment = |counter: u64| {
             let payment_id = format!("{:?}", (self.nonce.0, self.next_position(), counter));

@@ -165,8 +165,12 @@ impl TaggedPayment {
                 keys.iter().find_map(|key| {
                     let group_key = derive_group_key(network, &**key, self.get_group());
                     let committed = commit(policy, &payment, &seed, &group_key).ok()?;
-                    (hash_leaf(committed.terms(), committed.commitment()) == leaf)
-                        .then(|| committed.create_opening())
+                    if hash_leaf(committed.terms(), committed.commitment()) == leaf {
+                        return Some(committed.create_opening());
+                    }
+                    let former = committed.create_opening().to_version_2();
+                    let (terms, commitment) = former.compute_commitment(policy, &payment).ok()?;
+                    (hash_leaf(terms, commitment) == leaf).then_some(former)
                 })
             },
         )

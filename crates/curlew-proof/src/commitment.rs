@@ -17,7 +17,9 @@ use crate::hidden::{
 };
 use crate::layout::{Layout, Section, is_seeded};
 use crate::opening::SeatOpening;
-use crate::share_tree::{ShareTree, compute_commitment, hash_share, hash_with_public_inputs};
+use crate::share_tree::{
+    ShareTree, compute_commitment, hash_identity, hash_share, hash_with_public_inputs,
+};
 use crate::witness::{pad_keys, write_witness};
 use crate::{CompiledPolicy, Opening};
 
@@ -105,17 +107,19 @@ pub(crate) fn commit_altered(
     alter_shares(&mut shares);
 
     let mut answer_salts = Zeroizing::new([ShortHash::default(); COMMITTEE_SIZE]);
-    let mut hidden_digests = [Digest([0; 32]); COMMITTEE_SIZE];
-    let share_tree = ShareTree::new(Seat::ALL.map(|seat| {
+    let mut share_hashes = [Digest([0; 32]); COMMITTEE_SIZE];
+    let seats = Seat::ALL.map(|seat| {
         let share = &shares[seat.index()];
         let randomness = SeatRandomness::new(&share.key);
         answer_salts[seat.index()] = randomness.get_answer_salt();
         let (witness_bytes, hidden_bytes) = share.split_bytes(layout, seat);
         let hidden_digest = hash_hidden_share(&share.key, hidden_bytes);
-        hidden_digests[seat.index()] = hidden_digest;
-        let witness_key = randomness.get_witness_key();
-        hash_share(&SeatOpening { witness_key, hidden_digest }, witness_bytes)
-    }));
+        let opening = SeatOpening { witness_key: randomness.get_witness_key(), hidden_digest };
+        share_hashes[seat.index()] = hash_share(&opening, witness_bytes);
+        opening
+    });
+    let share_tree = ShareTree::new(share_hashes, Some(hash_identity(&seats, payment)));
+    let hidden_digests = seats.map(|seat| seat.hidden_digest);
     let member = payment.member;
     let commitment = compute_commitment(&policy_digest, member, &terms, &share_tree.root());
     Ok(CommittedPayment {
@@ -133,7 +137,7 @@ pub(crate) fn commit_altered(
 }
 
 impl CommittedPayment {
-    /// The commitment, which binds the shares, the policy, the sending member and the terms.
+    /// The commitment, which binds the shares, the id, the parties, the policy, the sender and the terms.
     pub fn commitment(&self) -> Digest {
         self.commitment
     }

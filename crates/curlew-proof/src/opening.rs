@@ -6,7 +6,7 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, Secret};
 use curlew_rules::{Payment, PublicTerms};
 
 use crate::commitment::{DealerRandomness, encode_payment, share_witness};
-use crate::share_tree::{ShareTree, compute_commitment, hash_share};
+use crate::share_tree::{ShareTree, compute_commitment, hash_identity, hash_share};
 use crate::{CommitError, CompiledPolicy, commit};
 
 /// The number of bytes in an encoded [`Opening`].
@@ -18,6 +18,8 @@ const SEATS_LENGTH: usize = COMMITTEE_SIZE * 2 * size_of::<Digest>();
 enum Version {
     One = 1,
     Two = 2,
+    /// The shares of version 2, under a commitment that also binds the id and the fields of the parties.
+    Three = 3,
 }
 
 /// What the hash of one seat's share depends on, besides the payment.
@@ -35,8 +37,8 @@ pub struct Opening {
     version: Version,
 }
 
-/// Returns the opening that [`commit`] gives for the other arguments, or that of version 1 if it opens
-/// `commitment`.
+/// Returns the opening that [`commit`] gives for the other arguments, or that of an earlier version if
+/// it opens `commitment`.
 pub fn find_opening(
     policy: &CompiledPolicy,
     payment: &Payment,
@@ -51,14 +53,23 @@ pub fn find_opening(
     let layout = policy.get_layout(committed.terms.size_class);
     let randomness = DealerRandomness::new(policy, payment, &committed.terms, seed);
     let seats = version_1::create_seat_openings(layout, &committed.words, &randomness);
-    let opening = Opening { seats, version: Version::One };
-    let is_version_1 = opening.compute_commitment(policy, payment)?.1 == *commitment;
-    Ok(if is_version_1 { opening } else { committed.create_opening() })
+    let current = committed.create_opening();
+    for opening in [current.to_version_2(), Opening { seats, version: Version::One }] {
+        if opening.compute_commitment(policy, payment)?.1 == *commitment {
+            return Ok(opening);
+        }
+    }
+    Ok(current)
 }
 
 impl Opening {
     pub(crate) fn new(seats: [SeatOpening; COMMITTEE_SIZE]) -> Self {
-        Self { seats, version: Version::Two }
+        Self { seats, version: Version::Three }
+    }
+
+    /// Returns the opening that release 0.2.0 derived from the same arguments of [`commit`].
+    pub fn to_version_2(&self) -> Self {
+        Self { seats: self.seats.clone(), version: Version::Two }
     }
 
     /// Returns each seat's witness key and the digest of its hidden share, then the version.
@@ -75,6 +86,7 @@ impl Opening {
         let version = match *suffix {
             [] => Version::One,
             [version] if version == Version::Two as u8 => Version::Two,
+            [version] if version == Version::Three as u8 => Version::Three,
             _ => return None,
         };
         let fields = fields.as_chunks().0;
@@ -97,12 +109,14 @@ impl Opening {
         let layout = policy.get_layout(terms.size_class);
         let section = match self.version {
             Version::One => version_1::get_witness_section(layout),
-            Version::Two => layout.get_witness_section(),
+            Version::Two | Version::Three => layout.get_witness_section(),
         };
         let shares = share_witness(layout, section, &witness_keys, &mut words);
         let share_hashes =
             std::array::from_fn(|index| hash_share(&self.seats[index], &shares[index]));
-        let share_root = ShareTree::new(share_hashes).root();
+        let identity_hash =
+            (self.version == Version::Three).then(|| hash_identity(&self.seats, payment));
+        let share_root = ShareTree::new(share_hashes, identity_hash).root();
         let policy_digest = policy.policy().digest();
         Ok((terms, compute_commitment(&policy_digest, payment.member, &terms, &share_root)))
     }

@@ -2,7 +2,7 @@
 
 use curlew_crypto::merkle::hash_children;
 use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, HashDomain, Seat};
-use curlew_rules::{MemberId, PublicTerms};
+use curlew_rules::{MemberId, Payment, PublicTerms};
 
 use crate::codec::{DecodeError, read_array};
 use crate::opening::SeatOpening;
@@ -15,30 +15,54 @@ pub(crate) fn hash_share(opening: &SeatOpening, explicit_bytes: &[u8]) -> Digest
     DOMAIN.create_hasher().absorb_parts(salt).absorb_stripes(explicit_bytes).digest()
 }
 
+/// Hashes what no share has: the id of `payment`, and the field of each party. The salt is the witness keys of
+/// all `seats`, so that no 3 holders can confirm a guess.
+pub(crate) fn hash_identity(seats: &[SeatOpening; COMMITTEE_SIZE], payment: &Payment) -> Digest {
+    static DOMAIN: HashDomain = HashDomain::new("proof/identity");
+    let hasher = (seats.iter())
+        .fold(DOMAIN.create_hasher(), |it, seat| it.absorb_parts([seat.witness_key.expose()]));
+    let digests = [payment.id_digest, payment.screening_keys.party_digest()];
+    let [id, parties] = digests.map(|digest| digest.map_or([0; _], |Digest(bytes)| bytes));
+    hasher.absorb_parts([&id, &parties]).digest()
+}
+
+/// The seat whose leaf includes the result of [`hash_identity`]. Its path is the shortest.
+const IDENTITY_SEAT: Seat = Seat::ALL[0];
+
 /// The number of nodes in a binary tree with a leaf for each seat.
 const TREE_SIZE: usize = 2 * COMMITTEE_SIZE - 1;
 
 /// The Merkle tree of the share hashes. Node j has the children 2j + 1 and 2j + 2.
 #[derive(Clone)]
-pub(crate) struct ShareTree([Digest; TREE_SIZE]);
+pub(crate) struct ShareTree {
+    nodes: [Digest; TREE_SIZE],
+    /// The commitments of releases 0.1.0 and 0.2.0 have none.
+    identity_hash: Option<Digest>,
+}
 
 impl ShareTree {
-    pub fn new(share_hashes: [Digest; COMMITTEE_SIZE]) -> Self {
+    pub fn new(mut share_hashes: [Digest; COMMITTEE_SIZE], identity_hash: Option<Digest>) -> Self {
+        if let Some(identity_hash) = &identity_hash {
+            let leaf = &mut share_hashes[IDENTITY_SEAT.index()];
+            *leaf = hash_children(leaf, identity_hash);
+        }
         let mut nodes = [Digest([0; 32]); TREE_SIZE];
         nodes[COMMITTEE_SIZE - 1..].copy_from_slice(&share_hashes);
         for index in (0..COMMITTEE_SIZE - 1).rev() {
             nodes[index] = hash_children(&nodes[2 * index + 1], &nodes[2 * index + 2]);
         }
-        Self(nodes)
+        Self { nodes, identity_hash }
     }
 
     pub fn root(&self) -> Digest {
-        self.0[0]
+        self.nodes[0]
     }
 
     /// Returns the siblings on the path from the hash of `seat`'s share to the root.
     pub fn get_path(&self, seat: Seat) -> impl Iterator<Item = &Digest> {
-        list_path_nodes(seat).map(|node| &self.0[if node % 2 == 1 { node + 1 } else { node - 1 }])
+        let siblings = list_path_nodes(seat).map(|it| if it % 2 == 1 { it + 1 } else { it - 1 });
+        let identity_hash = self.identity_hash.as_ref().filter(|_| seat == IDENTITY_SEAT);
+        identity_hash.into_iter().chain(siblings.map(|node| &self.nodes[node]))
     }
 }
 
@@ -50,7 +74,7 @@ fn list_path_nodes(seat: Seat) -> impl Iterator<Item = usize> {
 
 /// The number of siblings in [`ShareTree::get_path`].
 pub(crate) fn get_path_length(seat: Seat) -> usize {
-    list_path_nodes(seat).count()
+    usize::from(seat == IDENTITY_SEAT) + list_path_nodes(seat).count()
 }
 
 /// Reads the path of `seat` and returns the root that it gives with `share_hash`.
@@ -59,7 +83,11 @@ pub(crate) fn read_root(
     seat: Seat,
     share_hash: Digest,
 ) -> Result<Digest, DecodeError> {
-    list_path_nodes(seat).try_fold(share_hash, |hash, node| {
+    let leaf = match seat == IDENTITY_SEAT {
+        true => hash_children(&share_hash, &Digest(read_array(input)?)),
+        false => share_hash,
+    };
+    list_path_nodes(seat).try_fold(leaf, |hash, node| {
         let sibling = Digest(read_array(input)?);
         let [left, right] = if node % 2 == 1 { [hash, sibling] } else { [sibling, hash] };
         Ok(hash_children(&left, &right))

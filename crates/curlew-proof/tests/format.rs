@@ -47,8 +47,10 @@ fn variant_keys_do_not_change_a_commitment_under_a_version_1_policy() {
     let payments = [Payment { screening_keys, ..payment.clone() }, payment];
     assert_eq!(payments.each_ref().map(|payment| payment.screening_keys.len()), [3, 5]);
     let (policy, seed) = (create_version_1_policy(&[]), Secret::from([1; 32]));
-    let [expected, actual] = payments
-        .map(|payment| commit(&policy, &payment, &seed, &create_group_key()).unwrap().commitment());
+    let [expected, actual] = payments.map(|payment| {
+        let committed = commit(&policy, &payment, &seed, &create_group_key()).unwrap();
+        committed.create_opening().to_version_2().compute_commitment(&policy, &payment).unwrap()
+    });
     assert_eq!(actual, expected);
 }
 
@@ -64,19 +66,22 @@ fn commitment_leaf_and_shares_are_stable() {
         currency: CURRENCY,
         settlement_date: SettlementDate(20_000),
         screening_keys: [keys[2]].into_iter().collect(),
+        id_digest: Some(Digest([3; 32])),
     };
     let committed = commit(&policy, &payment, &Secret::from([1; 32]), &create_group_key()).unwrap();
     let commitment = committed.commitment();
-    let mut commitment_of_version_1 = Digest([0; 32]);
-    let text = "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4";
-    for (index, byte) in commitment_of_version_1.0.iter_mut().enumerate() {
-        *byte = u8::from_str_radix(&text[2 * index..][..2], 16).unwrap();
-    }
+    let [version_1, version_2] = [
+        "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4",
+        "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
+    ]
+    .map(|text| {
+        Digest(std::array::from_fn(|it| u8::from_str_radix(&text[2 * it..][..2], 16).unwrap()))
+    });
     let find = |commitment| {
         find_opening(&policy, &payment, &Secret::from([1; 32]), &create_group_key(), &commitment)
             .unwrap()
     };
-    for (expected, length) in [(commitment_of_version_1, 448), (commitment, 449)] {
+    for (expected, length) in [(version_1, 448), (version_2, 449), (commitment, 449)] {
         let bytes = find(expected).to_bytes();
         let opened = Opening::from_bytes(&bytes).unwrap().compute_commitment(&policy, &payment);
         assert_eq!((bytes.len(), opened), (length, Ok((committed.terms(), expected))));
@@ -87,9 +92,9 @@ fn commitment_leaf_and_shares_are_stable() {
     assert_eq!(
         [commitment, get_proof_leaf(&dealing), shares].map(|digest| digest.to_string()),
         [
-            "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
-            "362cdef94d4c8ff9c6593fe5e4b7feb99caca385f96578d3b06ee079871a268a",
-            "fabee26007d881aee696fc5889938ae050c889b4f3b4b6d4ca25b12ff2c331b2"
+            "4afccb83551f903970cca0d9a8dabf947c7f161c22a5e15a91b9934c25f3c2dd",
+            "065544aa677936b912cd9dd193151880b7b2e3981a80da5649aaf4884adeabbf",
+            "38c005a9336b7520f4f90486b194575d2dc3ce0c5f72b24d51f735bf9a1e2b05"
         ]
     );
 }

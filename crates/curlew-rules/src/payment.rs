@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use arrayvec::ArrayVec;
+use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -128,6 +129,8 @@ pub struct Payment {
     pub settlement_date: SettlementDate,
     /// The keys of every party that the payment names, without padding.
     pub screening_keys: PaymentKeys,
+    /// The hash of the `payment_id`. A part of a statement has none.
+    pub id_digest: Option<Digest>,
 }
 
 impl Payment {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::amount::parse_payment_amount;
@@ -179,6 +180,7 @@ impl PaymentRecord {
             currency,
             settlement_date,
             screening_keys,
+            id_digest: Some(Digest::compute("payment/id", &self.payment_id)),
         })
     }
 

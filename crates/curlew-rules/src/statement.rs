@@ -89,6 +89,7 @@ impl BalanceStatement {
             currency: self.currency,
             settlement_date: self.settlement_date,
             screening_keys: PaymentKeys::default(),
+            id_digest: None,
         })
     }
 }

@@ -4,6 +4,7 @@
 //! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
 
 use curlew_api::{PaymentState, RefusalReason, RequestPosition, Revision};
+use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_rules::{
@@ -177,6 +178,7 @@ struct PaymentLayout {
         deserialize_with = "PaymentKeys::deserialize_keys"
     )]
     screening_keys: PaymentKeys,
+    id_digest: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -82,6 +82,7 @@ impl Network {
             currency: CURRENCY,
             settlement_date: SettlementDate(20_000),
             screening_keys: (0..key_count).map(|_| draw_key(&mut self.random)).collect(),
+            id_digest: None,
         }
     }
 

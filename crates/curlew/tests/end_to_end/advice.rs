@@ -131,16 +131,32 @@ fn advice_of_either_version_verifies_while_no_ledger_node_runs() {
 }
 
 #[test]
-#[should_panic(expected = "the advice verifies with another payment_id")]
-fn known_issue_advice_with_another_payment_id_is_a_mismatch() {
+fn advice_with_another_payment_id_is_a_mismatch() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
     cluster.run_command("submit p.csv --wait").expect_success();
-    let mut advice = cluster.run_command("advice create p.csv").expect_json();
-    *advice.pointer_mut("/payment/payment_id").unwrap() = json!("b");
-    let verification = run_advice_verify(&cluster, &advice);
-    assert_ne!(verification.exit_code, Some(0), "the advice verifies with another payment_id");
-    verification.expect_error(&["does not open"]);
+    for command in ["advice create p.csv", "advice create p.csv --compact"] {
+        let original = cluster.run_command(command).expect_json();
+        // The other fields add no screening key.
+        for (field, value) in [
+            ("payment_id", json!("b")),
+            ("payment_id", json!("A")),
+            ("creditor_agent", json!("D1")),
+            ("other_identifiers", json!(["C1"])),
+        ] {
+            let mut advice = original.clone();
+            advice["payment"][field] = value;
+            let verification = run_advice_verify(&cluster, &advice);
+            assert_ne!(verification.exit_code, Some(0), "the advice verifies with another {field}");
+            verification.expect_error(&["does not open"]);
+            // An opening of release 0.2.0 binds none of them.
+            let seats = original["opening"].as_str().unwrap().strip_suffix("03").unwrap();
+            advice["opening"] = json!(format!("{seats}02"));
+            run_advice_verify(&cluster, &advice).expect_error(&["does not open"]);
+        }
+        cluster.write_file("advice.json", original.to_string());
+        cluster.run_command("advice verify advice.json --idempotency-key k").expect_success();
+    }
 }
 
 #[test]
