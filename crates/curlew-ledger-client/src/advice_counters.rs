@@ -17,7 +17,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Nodes of which any two quorums overlap.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CounterGroup {
     /// They get every counter.
     LedgerNodes,
@@ -26,15 +26,18 @@ pub enum CounterGroup {
 }
 
 impl LedgerClient {
-    /// Stores `counter` at a quorum of either group, and returns that quorum's unverified previous values.
-    pub async fn swap_advice_counter(&self, counter: SealedCounter) -> Option<Vec<SealedCounter>> {
+    /// Stores `counter` at a quorum of either group, and returns the group with its unverified previous values.
+    pub async fn swap_advice_counter(
+        &self,
+        counter: SealedCounter,
+    ) -> Option<(CounterGroup, Vec<SealedCounter>)> {
         let swap = async |group| {
             let (nodes, quorum) = self.list_group(group);
             let swaps = FuturesUnordered::new();
             nodes.into_iter().for_each(|node| swaps.push(self.request_swap(node, Some(counter))));
             let previous: Vec<_> =
                 swaps.filter_map(std::future::ready).take(quorum).collect().await;
-            (previous.len() == quorum).then_some(previous)
+            (previous.len() == quorum).then_some((group, previous))
         };
         let fall_back = async {
             sleep(FALLBACK_DELAY).await;

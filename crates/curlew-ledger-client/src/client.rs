@@ -120,7 +120,7 @@ impl LedgerClient {
     }
 
     /// Returns the network at the latest roster.
-    pub(crate) fn get_network(&self) -> Arc<Network> {
+    pub fn get_network(&self) -> Arc<Network> {
         self.network.borrow().clone()
     }
 

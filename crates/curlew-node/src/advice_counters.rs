@@ -1,15 +1,15 @@
 //! Stores the latest [`SealedCounter`] of each gateway process, at a ledger node or an auditor.
 //!
-//! A gateway authenticates its own counters, so the file needs no checksum. It is not synced: a counter
-//! that a power loss reverts causes no error, and the gateway replaces it several times a second.
+//! A gateway authenticates its own counters, so the file needs no checksum. A receipt waits for the replies,
+//! so each follows a sync.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use curlew_disk::{Disk, ReadableFile, SystemDisk, WritableFile};
 use curlew_messages::NodeId;
 use curlew_messages::message::{Message, SealedCounter};
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
@@ -19,6 +19,10 @@ use tracing::warn;
 
 /// Further requests are dropped.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
+/// Gateways send counters all the time, so this bounds the rate of syncs.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// It divides a sector, so that a power loss tears no slot.
+const SLOT_BYTES: usize = 64;
 
 /// The sender and the fields of a [`Message::SwapAdviceCounter`].
 pub(crate) type SwapRequest = (NodeId, u64, Option<SealedCounter>);
@@ -29,32 +33,95 @@ pub(crate) fn start_counter_store(
     endpoint: Endpoint<NodeId>,
 ) -> anyhow::Result<SyncSender<SwapRequest>> {
     let path = data_directory.join("advice-counters");
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+    let file = CounterFile::open(&SystemDisk, &path)
+        .with_context(|| format!("cannot open {}", path.display()))?;
     let (sender, requests) = mpsc::sync_channel::<SwapRequest>(MAX_QUEUED_REQUEST_COUNT);
     std::thread::Builder::new().name("advice-counters".into()).spawn(move || {
-        for (peer, request_id, counter) in requests {
-            match peer.as_replica().map(|process| swap_counter(&file, process, counter)) {
-                Some(Ok(previous)) => {
-                    let reply = Message::AdviceCounter { request_id, previous };
-                    let _ = endpoint.send(peer, reply.to_frame());
+        while let Ok(first) = requests.recv() {
+            let start = Instant::now();
+            let waiting = requests.try_iter().take(MAX_QUEUED_REQUEST_COUNT);
+            match file.swap_counters([first].into_iter().chain(waiting)) {
+                Ok(replies) => {
+                    for (peer, reply) in replies {
+                        let _ = endpoint.send(peer, reply.to_frame());
+                    }
                 }
-                Some(Err(error)) => warn!(?path, %error, "cannot store an advice counter"),
-                None => {}
+                Err(error) => warn!(?path, %error, "cannot store an advice counter"),
             }
+            std::thread::sleep(MIN_SYNC_INTERVAL.saturating_sub(start.elapsed()));
         }
     })?;
     Ok(sender)
 }
 
-fn swap_counter(
-    file: &File,
-    (member, replica): (MemberId, ReplicaId),
-    counter: Option<SealedCounter>,
-) -> io::Result<SealedCounter> {
-    let index = usize::from(member.0) * MAX_REPLICA_COUNT + usize::from(replica.0);
-    let (offset, mut previous) = ((index * size_of::<SealedCounter>()) as u64, [0; _]);
-    file.read_at(&mut previous, offset)?;
-    counter.map_or(Ok(()), |SealedCounter(bytes)| file.write_all_at(&bytes, offset))?;
-    Ok(SealedCounter(previous))
+/// A file with one slot for each gateway process.
+struct CounterFile {
+    reader: Box<dyn ReadableFile>,
+    writer: Box<dyn WritableFile>,
+}
+
+impl CounterFile {
+    fn open(disk: &dyn Disk, path: &Path) -> io::Result<Self> {
+        let writer = disk.open_for_writing(path)?;
+        disk.sync_directory(path.parent().expect("the file is in a directory"))?;
+        Ok(Self { reader: disk.open_for_reading(path)?, writer })
+    }
+
+    /// Applies `requests` durably, and returns each reply with its recipient.
+    fn swap_counters(
+        &self,
+        requests: impl Iterator<Item = SwapRequest>,
+    ) -> io::Result<Vec<(NodeId, Message<'static>)>> {
+        let (mut replies, mut has_written) = (Vec::new(), false);
+        for (peer, request_id, counter) in requests {
+            let Some(offset) = peer.as_replica().map(get_slot_offset) else { continue };
+            let bytes = self.reader.read_range(offset, size_of::<SealedCounter>())?;
+            let previous = SealedCounter(bytes.try_into().unwrap_or([0; _]));
+            if let Some(SealedCounter(bytes)) = counter {
+                self.writer.write_bytes(offset, &bytes)?;
+                has_written = true;
+            }
+            replies.push((peer, Message::AdviceCounter { request_id, previous }));
+        }
+        if has_written {
+            self.writer.sync_data()?;
+        }
+        Ok(replies)
+    }
+}
+
+fn get_slot_offset((member, replica): (MemberId, ReplicaId)) -> u64 {
+    ((usize::from(member.0) * MAX_REPLICA_COUNT + usize::from(replica.0)) * SLOT_BYTES) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_disk::SimulatedDisk;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn power_loss_leaves_the_acknowledged_counter_or_a_later_one() {
+        for seed in 0..20 {
+            let disk = SimulatedDisk::default();
+            let open_file = || CounterFile::open(&disk, Path::new("/advice-counters")).unwrap();
+            let create_requests = |byte: u8| {
+                (0..).map(ReplicaId).take(MAX_REPLICA_COUNT).map(move |replica| {
+                    (NodeId::from_replica(MemberId(1), replica), 0, Some(SealedCounter([byte; _])))
+                })
+            };
+            let file = open_file();
+            file.swap_counters(create_requests(1)).unwrap();
+            disk.set_remaining_operations(Some(MAX_REPLICA_COUNT as u32 - 1));
+            assert!(file.swap_counters(create_requests(2)).is_err());
+            disk.lose_power(&mut StdRng::seed_from_u64(seed));
+            disk.set_remaining_operations(None);
+            for (peer, reply) in open_file().swap_counters(create_requests(3)).unwrap() {
+                let Message::AdviceCounter { previous, .. } = reply else { unreachable!() };
+                assert!([[1; 40], [2; 40]].contains(&previous.0), "seed {seed}, {peer:?}");
+            }
+        }
+    }
 }

@@ -48,6 +48,19 @@ const REVOKED: &[u8] = &[1];
 const COMPARED_TABLE: u8 = 3;
 /// By the tag of each granted position: its [`SealedTransaction`].
 const TRANSACTION_TABLE: u8 = 4;
+/// One row: the nonce of the latest start of which a quorum of ledger nodes has stored a counter.
+const ACKNOWLEDGED_START_TABLE: u8 = 5;
+/// One row: the nonce of the latest start that has closed its verified session.
+const CLOSED_START_TABLE: u8 = 6;
+
+/// The unverified counters that other nodes have of this process.
+#[derive(Default)]
+pub(super) struct StoredCounters {
+    pub(super) ledger_nodes: Vec<SealedCounter>,
+    pub(super) auditors: Vec<SealedCounter>,
+    /// The fewest ledger nodes that overlap with every quorum.
+    pub(super) min_ledger_node_count: usize,
+}
 
 /// The inode number and the creation time of a directory, which a copy does not preserve.
 type DirectoryId = (u64, Option<SystemTime>);
@@ -183,6 +196,8 @@ impl AdviceLog {
 
     /// Records that the session accepts no further advice, so that the log may be moved.
     pub(super) fn close_session(&self) -> io::Result<()> {
+        let session = self.session.get();
+        self.store.write(session.map(|it| (CLOSED_START_TABLE, Vec::new(), it.nonce.0.to_vec())));
         self.store_coverage(&Coverage { open_directories: Vec::new(), ..self.get_coverage()? })
     }
 
@@ -191,8 +206,9 @@ impl AdviceLog {
     pub(super) fn verify_sessions(
         &self,
         sessions: &[SessionRow],
-        counters: &[SealedCounter],
+        counters: &StoredCounters,
     ) -> io::Result<()> {
+        let _guard = self.insertion_lock.lock();
         let coverage = self.get_coverage()?;
         let number = coverage.verified_session;
         let own_sessions = Vec::from_iter(sessions.iter().filter(|it| {
@@ -213,7 +229,11 @@ impl AdviceLog {
         verified.map_or(Ok(()), |it| self.migrate_comparisons(it, sessions))?;
         let is_complete = !coverage.has_lost_file
             && !self.has_majority_changed(&nonces)?
-            && self.has_all_writes(&own_sessions, counters)?;
+            && !self.may_lack_latest_counter(sessions, own_session.id.nonce, counters)?
+            && self.has_all_writes(
+                &own_sessions,
+                &[&counters.ledger_nodes[..], &counters.auditors].concat(),
+            )?;
         let first_complete_position =
             if is_complete { coverage.first_complete_position } else { own_session.first_position };
         let (verified_session, nonce) = (own_session.id.number, own_session.id.nonce);
@@ -275,6 +295,44 @@ impl AdviceLog {
             }
         }
         Ok(false)
+    }
+
+    /// Whether the start before the one with `own_nonce` has crashed, and so many ledger nodes have lost the
+    /// counters that they acknowledged that none need have its latest one.
+    fn may_lack_latest_counter(
+        &self,
+        sessions: &[SessionRow],
+        own_nonce: Tag,
+        counters: &StoredCounters,
+    ) -> io::Result<bool> {
+        let Some(acknowledged) = self.store.get(ACKNOWLEDGED_START_TABLE, &[])? else {
+            return Ok(false);
+        };
+        let ids = sessions.iter().map(|it| it.id).filter(|id| {
+            ReplicaId::from_session(id.number) == self.replicas.own && id.nonce != own_nonce
+        });
+        let mut nonces =
+            Vec::from_iter(ids.map(|id| id.nonce).skip_while(|it| *acknowledged != it.0));
+        nonces.dedup();
+        let is_authentic = |&&counter: &&SealedCounter| {
+            nonces.iter().any(|&it| counter::find_max_count(&*self.first_key, it, &[counter]) > 0)
+        };
+        let authentic_count = counters.ledger_nodes.iter().filter(is_authentic).count();
+        Ok(authentic_count < counters.min_ledger_node_count
+            && self.store.get(CLOSED_START_TABLE, &[])?.as_deref()
+                != nonces.last().map(|it| &it.0[..]))
+    }
+
+    /// Records that a quorum of ledger nodes has stored a counter of this session.
+    pub(super) fn record_acknowledgement(&self) -> io::Result<()> {
+        let _guard = self.insertion_lock.lock();
+        self.store.write([(ACKNOWLEDGED_START_TABLE, Vec::new(), self.get_nonce().0.to_vec())]);
+        self.store.flush()
+    }
+
+    /// Whether [`Self::verify_sessions`] has returned.
+    pub(super) fn is_verified(&self) -> bool {
+        self.session.get().is_some()
     }
 
     /// Whether the log has each of this replica's `sessions`, with as many writes as `counters` show.
@@ -365,10 +423,7 @@ impl AdviceLog {
             let key = self.get_nonce().0.to_vec();
             self.store.write([(NONCE_TABLE, key, codec::encode(&write_count))]);
         }
-        // A lost confirmation only leaves its mark unconfirmed, so it waits for the next flush.
-        if !commands.iter().all(|command| matches!(command, AdviceCommand::Confirm(_))) {
-            self.store.flush()?;
-        }
+        self.store.flush()?;
         self.write_count.store(write_count, Ordering::SeqCst);
         Ok(results)
     }
@@ -424,10 +479,10 @@ impl AdviceLog {
         let row = transaction
             .map(|it| (TRANSACTION_TABLE, self.derive_tag(position), codec::encode(&it)));
         self.store.write(row);
-        // The grant of a sole process is a majority.
-        let create_mark =
-            if self.replicas.count == 1 { AdviceMark::Confirmed } else { AdviceMark::Unconfirmed };
-        self.write_mark(position, Some(key_tag.map_or(AdviceMark::Restored, create_mark)));
+        self.write_mark(
+            position,
+            Some(key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed)),
+        );
     }
 
     fn import_advice(

@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::warn;
 
-use super::advice_log::AdviceLog;
+use super::advice_log::{AdviceLog, StoredCounters};
 use super::driver::{Driver, DriverHandle};
 use super::storage::Storage;
 
@@ -43,7 +43,7 @@ struct SentCount {
 /// `batch_lock` while the log has marks that it may have to revoke.
 pub(super) async fn run_advice_log(
     storage: Storage,
-    mut commands: Commands,
+    commands: Commands,
     ledger: Arc<LedgerClient>,
     mut driver: DriverHandle,
     batch_lock: Arc<Mutex<()>>,
@@ -58,33 +58,41 @@ pub(super) async fn run_advice_log(
             Ok(())
         }))
     };
-    let verify = async {
+    let (count_sender, sent_count) = watch::channel(SentCount::default());
+    let mut first_count = sent_count.clone();
+    let verify_and_send = async {
         let counters = loop {
             match tokio::join!(
                 ledger.read_advice_counters(CounterGroup::LedgerNodes),
                 ledger.read_advice_counters(CounterGroup::Auditors)
             ) {
-                (Some(first), Some(second)) => break [first, second].concat(),
-                // Every request but an advice works without the auditors' counters.
+                (Some(ledger_nodes), Some(auditors)) => {
+                    let min_ledger_node_count = ledger.get_network().max_faulty_firm_count() + 1;
+                    break StoredCounters { ledger_nodes, auditors, min_ledger_node_count };
+                }
+                // Every request but a new advice works without the auditors' counters.
                 (Some(_), None) => mark_verified().await,
                 (None, _) => {}
             }
         };
-        spawn_blocking(move || storage.verify_advice_log(&counters)).await?
+        spawn_blocking(move || storage.verify_advice_log(&counters)).await??;
+        // A snapshot of a ready gateway then shows that the ledger nodes must have a counter.
+        let mark_after_first_count = async {
+            let _ = first_count.changed().await;
+            mark_verified().await;
+            Ok(())
+        };
+        tokio::try_join!(send_counters(&log, &ledger, count_sender), mark_after_first_count)
     };
-    // No grant precedes the comparison, so no command is deferred.
-    abstain_until(verify, &mut commands, &mut Vec::new(), |it| report_results(&driver, it)).await?;
-    mark_verified().await;
-    let (count_sender, sent_count) = watch::channel(SentCount::default());
     tokio::select! {
-        result = send_counters(&log, &ledger, count_sender) => result,
+        result = verify_and_send => result.map(drop),
         result = apply_commands(&log, commands, sent_count, &driver, &batch_lock) => result,
     }
 }
 
 /// Publishes each count to `sent_count` once a quorum has stored it, or it has timed out.
 async fn send_counters(
-    log: &AdviceLog,
+    log: &Arc<AdviceLog>,
     ledger: &LedgerClient,
     sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
@@ -94,14 +102,21 @@ async fn send_counters(
         let count = log.get_write_count();
         let previous_count = std::mem::replace(&mut last_count, count);
         async move {
-            let counters = ledger.swap_advice_counter(log.seal_counter(count)).await;
-            let sent = SentCount { count, is_stored: counters.is_some() };
-            log.check_counters(&counters.unwrap_or_default(), previous_count).map(|()| sent)
+            let (group, counters) =
+                ledger.swap_advice_counter(log.seal_counter(count)).await.unzip();
+            log.check_counters(&counters.unwrap_or_default(), previous_count)
+                .map(|()| (count, group))
         }
     });
-    let mut counts = pin!(swaps.buffered(MAX_PENDING_COUNTER_COUNT));
-    while let Some(count) = counts.try_next().await? {
-        sent_count.send_replace(count);
+    let (mut counts, mut is_acknowledged) =
+        (pin!(swaps.buffered(MAX_PENDING_COUNTER_COUNT)), false);
+    while let Some((count, group)) = counts.try_next().await? {
+        if group == Some(CounterGroup::LedgerNodes) && !is_acknowledged {
+            let writer = log.clone();
+            spawn_blocking(move || writer.record_acknowledgement()).await??;
+            is_acknowledged = true;
+        }
+        sent_count.send_replace(SentCount { count, is_stored: group.is_some() });
     }
     Ok(())
 }
@@ -119,24 +134,32 @@ async fn apply_commands(
     while !waiting.is_empty() || commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await > 0 {
         let _guard = batch_lock.lock().await;
         let batch = Arc::<[_]>::from(std::mem::take(&mut waiting));
-        let (writer, input) = (log.clone(), batch.clone());
+        let (writer, input, is_verified) = (log.clone(), batch.clone(), log.is_verified());
         let mut write = spawn_blocking(move || writer.apply_commands(&input));
         if let Ok(results) = timeout(write_timeout, &mut write).await {
             let (mut results, write_count) = (results??, log.get_write_count());
-            let revocations = list_revocations(&batch, &results);
-            if !revocations.is_empty()
-                && !sent_count
-                    .wait_for(|it| it.count >= write_count)
-                    .await
-                    .is_ok_and(|it| it.is_stored)
-            {
+            if !is_verified {
+                // Only an answer from a confirmed mark is final before the comparison.
+                replace_with_abstentions(&mut results, Presentation::Unknown);
+            }
+            let marked = list_marked_positions(&batch, &results);
+            let is_stored = marked.is_empty()
+                || (sent_count.wait_for(|it| it.count >= write_count).await)
+                    .is_ok_and(|it| it.is_stored);
+            let apply_to_marked = async |command: fn(u64) -> AdviceCommand| {
+                let (writer, commands) =
+                    (log.clone(), Vec::from_iter(marked.into_iter().map(command)));
+                spawn_blocking(move || writer.apply_commands(&commands)).await?
+            };
+            if !is_stored {
                 warn!(
                     "no quorum of ledger nodes or auditors has stored the advice counter; this process grants no advice"
                 );
-                let first = results.iter_mut().filter(|it| it.presentation == Presentation::First);
-                first.for_each(|result| result.presentation = Presentation::Unavailable);
-                let writer = log.clone();
-                spawn_blocking(move || writer.apply_commands(&revocations)).await??;
+                replace_with_abstentions(&mut results, Presentation::First);
+                apply_to_marked(AdviceCommand::Revoke).await?;
+            } else if log.replicas.count == 1 {
+                // The grant of a sole process is a majority.
+                apply_to_marked(AdviceCommand::Confirm).await?;
             }
             report_results(driver, results).await;
             continue;
@@ -148,18 +171,25 @@ async fn apply_commands(
         let report = |results| report_results(driver, results);
         let results = abstain_until(write, &mut commands, &mut waiting, report).await??;
         // No coordinator has counted the marks of the late write.
-        waiting.extend(list_revocations(&batch, &results));
+        waiting
+            .extend(list_marked_positions(&batch, &results).into_iter().map(AdviceCommand::Revoke));
     }
     Ok(())
 }
 
-/// Returns the commands that remove the marks that `commands` have written, given their `results`.
-fn list_revocations(commands: &[AdviceCommand], results: &[AdviceResult]) -> Vec<AdviceCommand> {
+/// Turns each of `results` with `presentation` into an abstention.
+fn replace_with_abstentions(results: &mut [AdviceResult], presentation: Presentation) {
+    let selected = results.iter_mut().filter(|it| it.presentation == presentation);
+    selected.for_each(|result| result.presentation = Presentation::Unavailable);
+}
+
+/// Returns the positions that `commands` have marked, given their `results`.
+fn list_marked_positions(commands: &[AdviceCommand], results: &[AdviceResult]) -> Vec<u64> {
     let answered = commands.iter().filter(|it| create_abstention(it).is_some()).zip(results);
     let marked = answered.filter(|(command, result)| {
         matches!(command, AdviceCommand::Grant(..)) && result.presentation == Presentation::First
     });
-    marked.map(|(_, result)| AdviceCommand::Revoke(result.position)).collect()
+    marked.map(|(_, result)| result.position).collect()
 }
 
 /// Returns the output of `operation`. Until then it passes an abstention to `report` for each of `commands`

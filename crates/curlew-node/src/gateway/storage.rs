@@ -12,12 +12,11 @@ use curlew_gateway::{GatewayError, count_rotations};
 use curlew_indexer::index::Index;
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
-use curlew_messages::message::SealedCounter;
 use curlew_rules::MemberId;
 use tokio::sync::Notify;
 use tracing::warn;
 
-use super::advice_log::{AcceptedAdvice, AdviceLog, version_1};
+use super::advice_log::{AcceptedAdvice, AdviceLog, StoredCounters, version_1};
 use super::index_store::IndexStore;
 use super::keys::open_member_keys;
 use crate::config::GatewayConfig;
@@ -40,8 +39,8 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    /// Compares the advice log with the complete index, and with the ledger nodes' `counters`.
-    pub(super) fn verify_advice_log(&self, counters: &[SealedCounter]) -> io::Result<()> {
+    /// Compares the advice log with the complete index, and with the other nodes' `counters`.
+    pub(super) fn verify_advice_log(&self, counters: &StoredCounters) -> io::Result<()> {
         let sessions = self.index.scan_sessions(self.member, 0).collect::<Result<Vec<_>, _>>()?;
         self.advices.verify_sessions(&sessions, counters)
     }

@@ -160,17 +160,28 @@ fn advice_with_another_payment_id_is_a_mismatch() {
 }
 
 #[test]
-#[should_panic(expected = "the retry gets 503")]
-fn known_issue_retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors() {
-    let cluster = TestCluster::start(1);
-    cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
-    cluster.run_command("submit p.csv --wait").expect_success();
-    cluster.write_file("advice.json", cluster.run_command("advice create p.csv").expect_success());
-    let verify_advice = || cluster.run_command("advice verify advice.json --idempotency-key k");
-    let expected = verify_advice().expect_success();
-    cluster.run_command("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 m02").expect_success();
-    cluster.run_command("cluster start m02").expect_success();
-    let retry = verify_advice();
-    assert!(!retry.stderr.contains("503"), "the retry gets 503: {}", retry.stderr);
-    assert_eq!(retry.expect_success(), expected);
+fn retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors() {
+    for receivers in ["m02", "m02 m02-g2 m02-g3"] {
+        let (cluster, replica_count) = (TestCluster::create(), receivers.split(' ').count());
+        let arguments = TestCluster::format_up_arguments(1);
+        cluster
+            .run_command(&format!("{arguments} --gateways-per-member {replica_count}"))
+            .expect_success();
+        cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
+        cluster.run_command("submit p.csv --wait").expect_success();
+        cluster
+            .write_file("advice.json", cluster.run_command("advice create p.csv").expect_success());
+        let verify_advice = |key| {
+            cluster.run_command(&format!("advice verify advice.json --idempotency-key {key}"))
+        };
+        let expected = verify_advice("k").expect_success();
+        cluster
+            .run_command(&format!("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 {receivers}"))
+            .expect_success();
+        cluster.run_command(&format!("cluster start {receivers}")).expect_success();
+        let retry = verify_advice("k");
+        assert!(!retry.stderr.contains("503"), "the retry gets 503: {}", retry.stderr);
+        assert_eq!(retry.expect_success(), expected);
+        verify_advice("other").expect_error(&["presented before"]);
+    }
 }

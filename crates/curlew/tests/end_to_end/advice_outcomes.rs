@@ -77,6 +77,32 @@ fn revert_is_a_loss_although_no_ledger_node_has_the_counter() {
 }
 
 #[test]
+fn revert_is_a_loss_although_every_ledger_node_has_lost_its_counters() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 2);
+    let delete_counters = || {
+        control_role(&cluster, "stop", Role::Ledger);
+        for node in list_nodes(&cluster, Role::Ledger) {
+            fs::remove_file(node.data_directory().join("advice-counters")).unwrap();
+        }
+        control_role(&cluster, "start", Role::Ledger);
+    };
+    // A graceful stop needs no counter.
+    cluster.run_command("cluster stop m02").expect_success();
+    delete_counters();
+    cluster.run_command("cluster start m02").expect_success();
+    verify_with_key(&cluster, &advices[0], "a").expect_success();
+
+    let revert_logs = snapshot_logs(&get_node(&cluster, "m02"));
+    verify_with_key(&cluster, &advices[1], "a").expect_success();
+    crash_receiver(&cluster, || {
+        revert_logs();
+        delete_counters();
+    });
+    verify_with_key(&cluster, &advices[1], "b").expect_error(&["409", "restore-advices"]);
+}
+
+#[test]
 fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     let cluster = TestCluster::start(1);
     let (advices, receiver) = (create_advices(&cluster, 4), get_node(&cluster, "m02"));

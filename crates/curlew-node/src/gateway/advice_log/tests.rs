@@ -17,8 +17,7 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 struct Fixture {
     directory: TempDir,
     sessions: Vec<SessionRow>,
-    /// What the ledger nodes store.
-    counters: Vec<SealedCounter>,
+    counters: StoredCounters,
     key_seed: [u8; 32],
     replicas: ReplicaConfig,
 }
@@ -40,7 +39,7 @@ impl Fixture {
         Self {
             directory: tempfile::tempdir().unwrap(),
             sessions: Vec::new(),
-            counters: Vec::new(),
+            counters: StoredCounters::default(),
             key_seed: [1; 32],
             replicas: ReplicaConfig::default(),
         }
@@ -302,7 +301,7 @@ fn revert_within_a_session_is_a_loss_and_a_crash_is_not() {
         let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
         let outdated = log.seal_counter(log.get_write_count());
         log.insert(1).unwrap();
-        fixture.counters =
+        fixture.counters.ledger_nodes =
             vec![outdated, SealedCounter([0xff; _]), log.seal_counter(log.get_write_count())];
         // The crash follows a write whose counter was not sent.
         log.insert(3).unwrap();
@@ -394,14 +393,53 @@ fn upgrade_after_a_restored_removal_is_no_loss_unless_it_removes_another_process
 }
 
 #[test]
-#[should_panic(expected = "the advice is accepted twice")]
-fn known_issue_revert_is_a_loss_although_every_counter_is_lost() {
+fn revert_is_a_loss_although_every_counter_is_lost() {
+    // A node with an empty disk returns zeros, and one with an old disk a counter of an earlier session.
+    for has_old_disks in [false, true] {
+        let mut fixture = Fixture::create();
+        let outdated = fixture.start_log().unwrap().seal_counter(1);
+        let log = fixture.start_log().unwrap();
+        log.record_acknowledgement().unwrap();
+        let snapshot = fixture.read_files();
+        assert_eq!(log.insert(1).unwrap(), First);
+        drop(log);
+        fixture.replace_files(&snapshot);
+        let counter = if has_old_disks { outdated } else { SealedCounter([0; _]) };
+        (fixture.counters.ledger_nodes, fixture.counters.min_ledger_node_count) =
+            (vec![counter; 7], 3);
+        assert_ne!(fixture.run_session([1]), [First], "the advice is accepted twice");
+    }
+}
+
+#[test]
+fn lost_counters_are_no_loss_after_a_graceful_stop_or_while_each_quorum_has_one() {
+    for (is_closed, intact_count, expected) in
+        [(true, 0, First), (false, 3, First), (false, 2, Unknown)]
+    {
+        let mut fixture = Fixture::create();
+        fixture.counters.min_ledger_node_count = 3;
+        let log = fixture.start_log().unwrap();
+        log.record_acknowledgement().unwrap();
+        fixture.counters.ledger_nodes = vec![log.seal_counter(1); intact_count];
+        fixture.counters.ledger_nodes.resize(7, SealedCounter([0; _]));
+        if is_closed {
+            log.close_session().unwrap();
+        }
+        drop(log);
+        assert_eq!(fixture.run_session([1]), [expected], "{intact_count} counters");
+    }
+}
+
+#[test]
+fn revoked_mark_that_a_revert_brings_back_gives_no_receipt_at_a_sole_process() {
     let mut fixture = Fixture::create();
-    let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
-    assert_eq!(log.insert(1).unwrap(), First);
+    let log = fixture.start_log().unwrap();
+    assert_eq!(log.grant_with_key(1, "a"), First);
+    let snapshot = fixture.read_files();
+    log.apply_commands(&[AdviceCommand::Revoke(1)]).unwrap();
+    assert_eq!(log.grant_with_key(1, "b"), First);
+    fixture.counters.auditors = vec![log.seal_counter(log.get_write_count())];
     drop(log);
     fixture.replace_files(&snapshot);
-    // A node that has lost its slot returns zeros.
-    fixture.counters = vec![SealedCounter([0; _]); 7];
-    assert_ne!(fixture.run_session([1]), [First], "the advice is accepted twice");
+    assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "a"), Unknown);
 }
