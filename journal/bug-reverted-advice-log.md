@@ -50,8 +50,7 @@ The cost: an isolated gateway accepts no advice, nor does one that has reached n
 
 ## What stays open
 
-1. **The loss of every copy of the latest count, together with a revert.** The slots are not synced, so a power loss of all nodes can cause it. A process that is resumed from a memory
-   snapshot compares only with the group that stores its counts at that time.
+1. **A revert of the nodes with the latest count too,** and some memory snapshots. See [lost advice counters](bug-lost-advice-counters.md).
 2. **Advices that an earlier release accepted and lost within its last session,** or an old `advices` file beside a current index. Those releases left no trace.
 
 `restore-advices` now runs in both cases.
@@ -72,4 +71,4 @@ A model tester of the fix found that SIGTERM just after a 503 left an unrevoked 
 revocation. `advice_that_was_unavailable_is_unused_after_a_graceful_restart` failed without that.
 
 As a reviewer, that tester accepted that an isolated gateway must refuse advices. It rejected the arguments for unsynced counters and memory snapshots: syncing, or waiting for
-both groups, would close them at a cost in speed or availability. Neither has been tried.
+both groups, would close them at a cost in speed or availability. See [lost advice counters](bug-lost-advice-counters.md).

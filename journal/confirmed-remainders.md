@@ -7,7 +7,6 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 | row | promise | result | test |
 | --- | --- | --- | --- |
 | D24 | B5 | With all 7 holders running in a ledger stall, no verdict came in 60 s after a restart of the dealing process, or after its death among 3 replicas. One came after the stall, and also within it if the process kept running. | `known_issue_verdict_arrives_in_a_stall_after_a_restart_of_the_dealing_gateway` |
-| D34 | V2 | On processes, an advice with an altered `payment_id` got a receipt. The commitment does not bind the id. | `known_issue_advice_with_another_payment_id_is_a_mismatch` |
 | D25 | B5 | With 4 running holders, the first daily verdict took 39 s, and 641 s if one of them lied. | `known_issue_liar_among_four_running_holders_delays_no_daily_verdict` |
 | M29 | O6, if a partition counts as an outage | With 12 firms of 5 auditors and 2 of 3 gateways cut off from 3 firms' auditors, 86 of 450 payments were refused. With one auditor in each firm and one gateway cut off from 1, 2 or 3 firms, it was 0, 4 and 38. | `known_issue_gateway_that_is_partitioned_from_three_firms_refuses_no_payment` |
 | M33 | G5 | One ledger node sent a replica its records after 550 ms, for 15 s of load. A takeover then took 0.9 s, 3.2 s and 33 s at block intervals of 50, 25 and 10 ms, and under 0.6 s without the delay. A replica fetches 16 blocks at once and changes its source only after 600 ms. With link delays of up to 5 ms instead of 1, no takeover was late. | `known_issue_slow_ledger_node_delays_no_takeover_at_a_short_block_interval` |
@@ -20,14 +19,12 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 | [conflict queues part](bug-conflict-queues-part.md) | `known_issue_array_is_queued_atomically_although_an_owner_dies_between_its_phases` |
 | [one-word list entries](bug-one-word-list-entries.md) | `known_issue_plain_list_loads_a_name_of_one_word_before_a_city_of_two_words` |
 | [unknown sign column](bug-unknown-sign-column.md) | `known_issue_code_of_one_letter_under_an_unknown_title_is_ignored`, `known_issue_unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow` |
-| [reverted advice log](bug-reverted-advice-log.md) | `known_issue_revert_is_a_loss_although_every_counter_is_lost`, which gives the log empty counters and causes no power loss |
 
 ## Finds of model testers of the fixes
 
 | find | promise | cause | test |
 | --- | --- | --- | --- |
 | A converted message was accepted on both sides of the upgrade. | A3, I11 | The CSV has only the new id, and its reader derives no former one. | `known_issue_converted_payment_with_an_escaped_id_keeps_its_position` |
-| The retry of an accepted advice got 503. | V3 | Until it has read the auditors' counters, the advice writer abstains from every command, although only a first receipt needs them. | `known_issue_retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors` |
 | Changing broken links stopped checkpoints. | D3, R4 | From reading: frames that are sent between a break and its detection are lost, and no tunnel sends them again. | `known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change` |
 | A refused early statement was accepted from a copy. | B2 | [The refusal is not recorded](bug-refusal-without-attempt.md). | `known_issue_refusal_of_an_early_statement_without_as_of_is_final` |
 

@@ -55,7 +55,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D33, M11 | A delayed retry of a statement replaced its correction. | fixed | [delayed statement replaces correction](bug-delayed-statement-replaces-correction.md) |
 | D33 | So can a delayed first copy without `as_of`. | **open** | Known issue. |
 | D34 | A payment that is sent again under a new `MsgId` counts twice. | outside | It has another `payment_id`. |
-| D34, A14 | An advice also verifies with another payment id. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
+| D34, A14 | An advice also verifies with another payment id. | fixed | [advice with altered id](bug-advice-with-altered-id.md); a known issue for payments of earlier releases |
 | A14 | A payment with parties in other fields counted as a repetition. | fixed | [other payment counts as repetition](bug-other-payment-counts-as-repetition.md). Payments of earlier releases are a known issue. |
 | D35 | A date closed before an earlier one. | fixed | [close before earlier date](bug-close-before-earlier-date.md) |
 | D36, M31 | One member's many currencies delay a date's totals. | outside | The limit of 224 owed statements is documented. |

@@ -1,5 +1,6 @@
 //! A network of release 0.2.0 upgrades without being idle.
 
+use curlew_client::api::{Advice, AdviceQuery};
 use serde_json::{Value, json};
 
 use crate::fixture::{self, CLOSED_DATE, OPEN_DATE, PAYMENT_FILES, extract_cluster_from};
@@ -78,6 +79,18 @@ fn check_advices(cluster: &TestCluster) {
     cluster.run_command(&format!("{accepted} second")).expect_error(&["409"]);
     let unused = format!("advice verify {DIRECTORY}/advices/missing-seat.json");
     cluster.run_command(&unused).expect_success();
+    // The sender derives the openings of that release again, in both versions of an advice.
+    let path = cluster.get_path(format!("{DIRECTORY}/advices/closed-day.json"));
+    let Advice { payment, opening, .. } =
+        &serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.create_client(&payment.member);
+        for (compact, version) in [(false, 2), (true, 3)] {
+            let results = client.create_advices(&[payment], &AdviceQuery { compact }).await;
+            let actual = results.unwrap().remove(0).unwrap();
+            assert_eq!((actual.version, &actual.opening), (version, opening));
+        }
+    });
 }
 
 /// Every share must still be there for a re-audit under a list that names further parties.

@@ -229,15 +229,22 @@ struct OpenedCommitment {
     commitment: curlew_crypto::Digest,
 }
 
-#[test]
-fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
+fn read_opened_commitments()
+-> (curlew_proof::CompiledPolicy, MemberDirectory, Vec<OpenedCommitment>) {
     let read_file = |name| fs::read(format!("{FIXTURE_DIRECTORY}/openings/{name}")).unwrap();
     let policy = Policy::decode(&read_file("policy")).unwrap();
     let policy = curlew_proof::CompiledPolicy::new(Arc::new(policy));
     let directory = MemberDirectory::new(["m01", "m02", "m03"]).unwrap();
+    let bytes = read_file("advices.jsonl");
+    let lines = serde_json::Deserializer::from_slice(&bytes).into_iter().map(Result::unwrap);
+    (policy, directory, lines.collect())
+}
+
+#[test]
+fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
+    let (policy, directory, lines) = read_opened_commitments();
     let mut key_counts = BTreeSet::new();
-    for line in serde_json::Deserializer::from_slice(&read_file("advices.jsonl")).into_iter() {
-        let OpenedCommitment { advice, terms, commitment } = line.unwrap();
+    for OpenedCommitment { advice, terms, commitment } in lines {
         let payment = advice.payment.to_payment(&directory).unwrap();
         let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
         let actual = opening.compute_commitment(&policy, &payment).unwrap();
@@ -245,4 +252,16 @@ fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
         key_counts.insert(payment.screening_keys.exact_keys().len());
     }
     assert!(key_counts.into_iter().eq(1..=12));
+}
+
+#[test]
+#[should_panic(expected = "the advice opens its commitment with another payment_id")]
+fn known_issue_advice_of_an_earlier_release_with_another_payment_id_is_a_mismatch() {
+    let (policy, directory, mut lines) = read_opened_commitments();
+    let OpenedCommitment { mut advice, commitment, .. } = lines.remove(0);
+    advice.payment.payment_id.push('x');
+    let payment = advice.payment.to_payment(&directory).unwrap();
+    let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
+    let (_, actual) = opening.compute_commitment(&policy, &payment).unwrap();
+    assert_ne!(actual, commitment, "the advice opens its commitment with another payment_id");
 }
