@@ -27,7 +27,10 @@ async fn post_statement(
     let statement = create_statement(currency, closing_balance);
     let (status, result) =
         client.send_request(0, "/v1/statements", Some(&statement)).await.unwrap();
-    client.send_request(0, "/v1/status", None).await.unwrap();
+    // With HTTP/2, the first request can precede the GOAWAY frame and use the closing connection.
+    for _ in 0..2 {
+        client.send_request(0, "/v1/status", None).await.unwrap();
+    }
     result["revision"].as_u64().filter(|_| result["status"] == "accepted").ok_or(status)
 }
 
