@@ -31,3 +31,16 @@ Another member got the final certificate both times. Both variants of `repro_ser
 
 **Cost.** With fewer than `f + 1` ledger nodes, a sole gateway's verdict takes 1 s more. Ledger nodes verify the votes of batches that are 2 s late. The witness log has version 2.
 The cost under load was not measured.
+
+## Second reading
+
+A second model tried to refute the argument, and could not. It then looked for a way to say "no answer" without the value `unknown`:
+
+| option | why not |
+| --- | --- |
+| 503 at that position. | It hides all later verdicts whenever 4 holders are down after a restart, which was [a bug](bug-pending-payment-ends-listing.md). |
+| Omit the entry, and mark the page. | A reader written for 0.2.0 would skip an accepted payment unnoticed. |
+| `pending` in a marked page. | It follows a served verdict, and such a reader takes it for a fact. |
+
+The entry therefore stays, but its page no longer passes for a result. It has the header `curlew-incomplete`, so the Rust client tries the other processes, and the commands exit with 1
+(`listing_with_unknown_verdicts_fails_after_its_last_row`). The case is also rarer: each replica that reaches a holder [now stores the votes](bug-no-verdict-without-dealing-process.md) too.

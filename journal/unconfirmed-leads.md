@@ -4,7 +4,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
-| reads | With replicas in a ledger stall, a listing showed `pending` after 60 s, or was empty although a verdict had been served. | the simulator, whose read barrier may be the cause |
 | ledger | A quorum that is restored from the output of `init` has `first-start`, and may start a second history. | reading |
 | ledger | In stalls of 10 to 12 s, a payment's `time` was up to 4 s before its submission. One verdict took 19.7 s after 3 ledger nodes were killed. | one run each |
 | jobs | Without direct links, one faulty relay at a time made honest auditors suspects, and evicted one. | 2 runs; the eviction in one |
@@ -30,5 +29,3 @@ Changed tests that a second reader judged weaker, or has not read:
 | `balances.rs`, `totals.rs` | The rows with `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |
 | `statement_order.rs` | It opens a connection after each result. Not reviewed. |
 | the tests of two liars, quotas and withholders; the upgrade's `open-batch` fixture; `lose_segment_files`; the failed attempts under outliers | Not reviewed. |
-
-The arguments that [a served verdict](bug-served-verdict-not-final.md) and [lost acknowledgements](bug-lost-acknowledgements.md) have no complete fix have no recorded second reader.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_follower::pacing::{Now, Timeout};
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::report::{Acknowledgement, Vote};
+use curlew_messages::report::{Acknowledgement, SignedVote, Vote};
 use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
 use curlew_messages::{IndexSet, NodeId, Outcomes};
@@ -29,8 +29,10 @@ pub(crate) struct TrackedBatch {
     pub(crate) is_recorded_as_lost: bool,
     /// Whether the one deal that the auditor considers as a holder has arrived.
     pub(crate) has_deal: bool,
-    /// The process that counts the votes. After a restart, it is known from a relayed acceptance.
-    pub(crate) gateway: Option<NodeId>,
+    /// The processes that count or store the votes. After a restart, they are known from relayed acceptances.
+    pub(crate) gateways: BTreeSet<NodeId>,
+    /// The vote of the latest retry, which covers every outcome that the ledger lacked.
+    pub(crate) repeated_vote: Option<Box<SignedVote>>,
     pub(crate) substitution: Substitution,
     pub(crate) shares: Option<ShareSet>,
     pub(crate) is_durable: bool,

@@ -67,7 +67,7 @@ impl Auditor {
         if batch.member != member || std::mem::replace(&mut tracked.has_deal, true) {
             return;
         }
-        tracked.gateway = Some(batch.get_gateway());
+        tracked.gateways.insert(batch.get_gateway());
         self.awaited_deals.remove(&deal.batch);
         let result =
             ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));

@@ -162,7 +162,7 @@ impl Auditor {
             tracked.shares.as_ref().is_some_and(|shares| shares.header.member == member)
         };
         let Some(tracked) = self.batches.get_mut(&batch).filter(is_own) else { return };
-        tracked.gateway.get_or_insert(sender);
+        tracked.gateways.insert(sender);
         let is_needed = !tracked.has_forged_relay
             && tracked.acceptance.is_none_or(|it| !(acceptance.indices - it.indices).is_empty());
         let Some((_, verifier)) = self.follower.beacon_key().filter(|_| is_needed) else { return };

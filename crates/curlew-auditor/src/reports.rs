@@ -1,6 +1,6 @@
 //! Sends the auditor's heartbeats, and its signed acknowledgements and votes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_follower::Follower;
 use curlew_follower::stages::Stage;
@@ -68,13 +68,14 @@ impl Auditor {
                 acknowledgements: split_report_items(&mut acknowledgements),
                 votes: split_report_items(&mut votes),
             };
-            self.send_report(now_ms, report, !due.retried.is_empty());
+            self.send_report(now_ms, report, &due.retried);
         }
     }
 
     /// Signs `report` for the ledger, and sends its votes straight to the gateways, which then need
     /// no further block for their verdicts.
-    fn send_report(&mut self, now_ms: u64, report: Report, is_retry: bool) {
+    fn send_report(&mut self, now_ms: u64, report: Report, retried: &BTreeSet<u64>) {
+        let is_retry = !retried.is_empty();
         let entry = EntryBody::Report(report).sign(&self.network, &*self.keystore);
         let submit = match is_retry {
             _ if entry.body.is_broadcast() => Follower::broadcast_entry,
@@ -85,10 +86,15 @@ impl Auditor {
         let EntryBody::Report(report) = &entry.body else { return };
         let mut votes = BTreeMap::<_, Vec<_>>::new();
         for signed in report.detach_votes(entry.signature) {
-            let tracked = &self.batches[&signed.vote.batch];
-            if let Some(shares) = &tracked.shares {
-                let gateway = tracked.gateway.unwrap_or(NodeId::Gateway(shares.header.member));
-                votes.entry(gateway).or_default().push(signed);
+            let Some(tracked) = self.batches.get_mut(&signed.vote.batch) else { continue };
+            let member = tracked.shares.as_ref().map(|shares| shares.header.member);
+            let default_gateway =
+                member.filter(|_| tracked.gateways.is_empty()).map(NodeId::Gateway);
+            for gateway in tracked.gateways.iter().copied().chain(default_gateway) {
+                votes.entry(gateway).or_default().push(signed.clone());
+            }
+            if retried.contains(&signed.vote.batch) {
+                tracked.repeated_vote = Some(Box::new(signed));
             }
         }
         for (gateway, votes) in votes {

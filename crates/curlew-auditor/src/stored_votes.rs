@@ -25,7 +25,7 @@ impl Auditor {
         let Some(shares) = tracked.shares.as_mut().filter(|it| it.header.member == member) else {
             return;
         };
-        tracked.gateway = Some(sender);
+        tracked.gateways.insert(sender);
         match shares.add_verdict_votes(&self.network, batch, votes) {
             Ok(true) => self.store_commands.extend(tracked.start_put(batch)),
             Ok(false) => self.confirm_stored_votes(batch),
@@ -33,13 +33,14 @@ impl Auditor {
         }
     }
 
-    /// Tells the gateway which verdicts of `batch` have durable votes, unless a write is in progress.
+    /// Tells the gateways which verdicts of `batch` have durable votes, unless a write is in progress.
     pub(crate) fn confirm_stored_votes(&mut self, batch: u64) {
         if let Some(tracked) = self.batches.get(&batch).filter(|it| it.pending_put_count == 0)
-            && let (Some(gateway), Some(shares)) = (tracked.gateway, &tracked.shares)
+            && let Some(shares) = &tracked.shares
             && !shares.verdict_votes.indices.is_empty()
         {
-            self.outbox.send(gateway, &Message::VotesStored(batch, shares.verdict_votes.indices));
+            let confirmation = Message::VotesStored(batch, shares.verdict_votes.indices);
+            tracked.gateways.iter().for_each(|&gateway| self.outbox.send(gateway, &confirmation));
         }
     }
 
@@ -47,7 +48,8 @@ impl Auditor {
         let batches = self.batches.iter().filter_map(|(&batch, tracked)| {
             let shares = tracked.shares.as_ref().filter(|it| it.header.member == member)?;
             let votes = shares.verdict_votes.votes.clone();
-            Some(HeldBatch { batch, indices: shares.header.indices, votes })
+            let own_vote = tracked.repeated_vote.as_deref().cloned();
+            Some(HeldBatch { batch, indices: shares.header.indices, votes, own_vote })
         });
         let (height, batches) = (self.height, batches.collect());
         self.outbox.send(sender, &Message::HeldBatches { request_ms, height, batches });

@@ -36,7 +36,12 @@ impl Gateway {
     /// Returns the certificate parts that the gateway holds in memory for `position`.
     pub fn collect_evidence(&self, position: u64) -> Evidence {
         let own_batch = self.find_own_batch(position);
-        own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default()
+        let mut evidence =
+            own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default();
+        evidence
+            .votes
+            .extend(self.stored_votes.find_votes(position).into_iter().flatten().cloned());
+        evidence
     }
 
     /// Like [`Self::collect_evidence`], but only if this process has dealt `position` and serves its verdict.
@@ -44,10 +49,10 @@ impl Gateway {
         &self,
         position: u64,
     ) -> Result<Option<Evidence>, GatewayError> {
-        let Some((batch, index)) = self.find_own_batch(position) else { return Ok(None) };
+        let Some((_, index)) = self.find_own_batch(position) else { return Ok(None) };
         let verdict =
             self.index_writer.read_batch(position, |record| record.verdicts.get(index))?;
-        Ok(verdict.map(|_| batch.collect_evidence(index)))
+        Ok(verdict.map(|_| self.collect_evidence(position)))
     }
 
     /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.
@@ -72,10 +77,11 @@ impl CertificateAssembler {
         Self { network, ..self }
     }
 
-    /// Whether this process submitted the transaction, and the ledger has not recorded its verdict.
-    /// Only then may the certificate be provisional.
+    /// Whether this process submitted the transaction or has its votes, and the ledger has not recorded its
+    /// verdict. Only then may the certificate be provisional.
     pub fn is_unrecorded(&self) -> bool {
-        self.local.inclusion.is_some() && self.local.recording.is_none()
+        (self.local.inclusion.is_some() || !self.local.votes.is_empty())
+            && self.local.recording.is_none()
     }
 
     /// Fails unless `batch`, the index's record of the transaction's batch, has its verdict. Votes in

@@ -54,12 +54,17 @@ impl Gateway {
             }
             self.activity.record_event(event);
             self.stored_votes.apply_event(event);
+            self.acceptance_relay.apply_event(event);
             let Some(change) = self.index_writer.apply_event(&block, event)? else { continue };
             self.activity.record_change(&change);
             if change.record.member != self.member {
                 continue;
             }
             let first_position = change.record.first_position;
+            if event.get_acceptance().is_some() {
+                self.acceptance_relay.add_acceptance(now_ms, first_position, reference());
+            }
+            self.verdict_queries.update_batch(change.record);
             let mut own_batch = self.own_batches.get_mut(&first_position);
             if let Some(own_batch) = &mut own_batch {
                 own_batch.count.verdicts.merge(&change.record.verdicts);

@@ -5,6 +5,7 @@
 //! and waits for its earlier batches to be decided, so the index is complete before it admits a
 //! payment.
 
+mod acceptance_relay;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
 mod catch_up;
@@ -31,6 +32,7 @@ mod tags;
 mod totals;
 mod unrecorded_verdicts;
 mod verdict_queries;
+mod vote_recovery;
 mod votes;
 mod window;
 
@@ -95,6 +97,7 @@ pub struct Gateway {
     ownership: Ownership,
     replicas: Replicas,
     verdict_queries: verdict_queries::VerdictQueries,
+    acceptance_relay: acceptance_relay::AcceptanceRelay,
     vote_relay: VoteRelay,
     stored_votes: curlew_indexer::StoredVotes,
     follower: Follower,
@@ -149,6 +152,7 @@ impl Gateway {
             ownership: Ownership::default(),
             replicas: Replicas::new(replicas, node_index),
             verdict_queries: Default::default(),
+            acceptance_relay: acceptance_relay::AcceptanceRelay::load(index_writer.index())?,
             vote_relay: VoteRelay::default(),
             stored_votes: curlew_indexer::StoredVotes::load(index_writer.index())?,
             follower,
@@ -291,7 +295,7 @@ impl Gateway {
                 self.queue_votes(now_ms, auditor, votes);
             }
             (NodeId::Auditor(auditor), Message::HeldBatches { request_ms, height, batches }) => {
-                self.handle_held_batches(auditor, request_ms, height, batches);
+                self.handle_held_batches(now_ms, auditor, request_ms, height, batches);
             }
             _ => {}
         }
@@ -340,11 +344,7 @@ impl Gateway {
             for entry in self.payments.pipeline.poll_resubmissions(now) {
                 self.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
             }
-            if let Some((beacon_key, _)) = self.follower.beacon_key() {
-                for batch in self.own_batches.values_mut() {
-                    batch.relay_acceptance(now_ms, beacon_key, &mut self.outbox);
-                }
-            }
+            self.advance_acceptance_relay(now_ms)?;
             self.handle_catch_up_tick(now_ms)?;
             self.handle_replica_tick(now_ms)?;
             self.send_claim(now_ms);

@@ -1,9 +1,7 @@
 //! A batch that this gateway dealt: its deals, the holders' votes and its certificate parts.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::Digest;
 use curlew_follower::pacing::Now;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
@@ -11,7 +9,7 @@ use curlew_messages::certificate::Inclusion;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::message::{Message, Outbox};
+use curlew_messages::message::Outbox;
 use curlew_messages::report::{SignedVote, Tally, Vote};
 use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
 
@@ -20,15 +18,11 @@ use crate::jobs::Dealt;
 use crate::substitutes::Substitutes;
 use crate::unrecorded_verdicts::UnrecordedVerdicts;
 
-/// How long an accepted transaction may lack its verdict before the gateway tells the holders of
-/// the acceptance itself, and how often it repeats that.
-const RELAY_INTERVAL_MS: u64 = 2000;
-
 /// An event, by its block and its index there.
 pub(crate) struct EventReference(pub(crate) Arc<CertifiedBlock>, pub(crate) usize);
 
 impl EventReference {
-    fn prove(&self) -> CertifiedEvent {
+    pub(crate) fn prove(&self) -> CertifiedEvent {
         self.0.prove_event(self.1)
     }
 }
@@ -41,6 +35,14 @@ pub(crate) struct VoteCount {
 }
 
 impl VoteCount {
+    /// Counts the verified `votes` of the batch with `committees`.
+    pub(crate) fn from_votes(committees: &[Committee], votes: &[SignedVote]) -> Self {
+        let mut count =
+            Self { tallies: vec![Tally::default(); committees.len()], ..Self::default() };
+        votes.iter().for_each(|signed| _ = count.add_vote(committees, signed));
+        count
+    }
+
     fn add_vote(&mut self, committees: &[Committee], signed: &SignedVote) -> bool {
         let outcomes = &signed.vote.outcomes;
         let mut is_useful = false;
@@ -78,7 +80,6 @@ pub(crate) struct OwnBatch {
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(crate) count: VoteCount,
     pub(crate) unrecorded: Option<UnrecordedVerdicts>,
-    relay_due_ms: Option<u64>,
 }
 
 impl OwnBatch {
@@ -106,7 +107,6 @@ impl OwnBatch {
             recordings: Vec::new(),
             count: VoteCount { tallies, verdicts: Outcomes::default() },
             unrecorded: None,
-            relay_due_ms: None,
         }
     }
 
@@ -167,31 +167,6 @@ impl OwnBatch {
     pub(crate) fn add_verified_vote(&mut self, signed: SignedVote) {
         self.count.add_vote(&self.assignment.committees, &signed);
         self.votes.push(signed);
-    }
-
-    /// Sends the acceptance to the holders of overdue transactions, so that they vote even if they
-    /// cannot reach the ledger. One that has restarted meanwhile lacks `beacon_key`.
-    pub(crate) fn relay_acceptance(
-        &mut self,
-        now_ms: u64,
-        beacon_key: &BeaconKeyCertificate,
-        outbox: &mut Outbox,
-    ) {
-        let Some((event, accepted)) = &self.acceptance else { return };
-        if now_ms < *self.relay_due_ms.get_or_insert(now_ms + RELAY_INTERVAL_MS) {
-            return;
-        }
-        self.relay_due_ms = None;
-        let overdue = *accepted - self.count.verdicts.indices();
-        let committees = overdue.iter().filter_map(|index| self.assignment.committees.get(index));
-        let holders: BTreeSet<_> =
-            committees.flat_map(Committee::seats).map(|(_, holder)| holder).collect();
-        let key_frame = Message::BeaconKey(beacon_key.clone()).to_frame();
-        let frame = Message::Acceptance(Box::new(event.prove())).to_frame();
-        for holder in holders {
-            outbox.send_frame(NodeId::Auditor(holder), key_frame.clone());
-            outbox.send_frame(NodeId::Auditor(holder), frame.clone());
-        }
     }
 
     pub(crate) fn add_recording(&mut self, event: EventReference, recorded: IndexSet) {

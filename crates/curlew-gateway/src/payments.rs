@@ -128,10 +128,15 @@ impl Attempt {
         self.ordering.is_some_and(|(own_position, _)| own_position < position)
     }
 
-    /// Returns the state to serve. The process that made the attempt may have served a later one.
+    /// Whether `gateway` made it, and no other process can have served a later state.
+    fn is_exclusive(&self, gateway: &Gateway) -> bool {
+        self.is_own && !gateway.verdict_queries.unverified_own_tags.contains(&self.content_tag)
+    }
+
+    /// Returns the state to serve. Another process may have served a later one.
     fn filter_state(&self, gateway: &Gateway) -> Result<PaymentState, &'static str> {
         match self.state {
-            state if self.is_own => Ok(state),
+            state if self.is_exclusive(gateway) => Ok(state),
             PaymentState::Pending => Err("the ledger has yet to decide an earlier attempt"),
             state => (gateway.get_recovery().filter_state(state))
                 .or_else(|reason| gateway.verdict_queries.get_state(state).ok_or(reason)),
@@ -291,7 +296,7 @@ impl Gateway {
             let is_final = |attempt: &Attempt| {
                 payment.payment.kind == TransactionKind::Payment
                     && attempt.state.get_position().is_some()
-                    && (attempt.is_own || attempt.state.satisfies(Wait::Verdict))
+                    && (attempt.is_exclusive(self) || attempt.state.satisfies(Wait::Verdict))
             };
             match self.find_attempt(payment)?.filter(is_final) {
                 None => return Ok(Err(Rejection::NotReady(reason))),

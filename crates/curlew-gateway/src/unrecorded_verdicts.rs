@@ -14,7 +14,8 @@ use curlew_messages::entry::MAX_ENTRY_BYTES;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::select_votes;
-use curlew_messages::{IndexSet, Network, NodeId};
+use curlew_messages::{Committee, IndexSet, Network, NodeId};
+use itertools::Itertools;
 
 use crate::own_batch::OwnBatch;
 use crate::verdict_queries::QUERY_LEASE_MS;
@@ -33,6 +34,8 @@ const LEDGER_STORAGE_TIMEOUT_MS: u64 = 1000;
 pub(crate) struct UnrecordedVerdicts {
     relay_timeout: Timeout,
     request_due_ms: u64,
+    /// The transactions whose votes this process has stored, and has asked the others to store.
+    requested: IndexSet,
     /// The transactions whose votes each holder and each ledger node has stored.
     confirmations: BTreeMap<NodeId, IndexSet>,
     /// The transactions that 4 holders have confirmed.
@@ -42,6 +45,17 @@ pub(crate) struct UnrecordedVerdicts {
 }
 
 impl UnrecordedVerdicts {
+    fn add_confirmation(&mut self, committees: &[Committee], sender: NodeId, indices: IndexSet) {
+        let is_counted = |&index: &usize| match sender {
+            NodeId::Auditor(holder) => {
+                committees.get(index).is_some_and(|it| it.find_seat(holder).is_some())
+            }
+            _ => matches!(sender, NodeId::Ledger(_)),
+        };
+        *self.confirmations.entry(sender).or_default() |=
+            indices.iter().filter(is_counted).collect();
+    }
+
     /// Returns those of the `unrecorded` transactions whose verdicts may be served from now on. That is at least
     /// `delay_ms` after their fourth holder's confirmation.
     fn poll_release(
@@ -59,7 +73,7 @@ impl UnrecordedVerdicts {
                 threshold,
             )
         };
-        let stored = find_confirmed(false, THRESHOLD);
+        let stored = find_confirmed(false, THRESHOLD) & self.requested;
         // Every quorum that resumes the ledger has one of these nodes.
         let at_ledger = find_confirmed(true, network.max_faulty_firm_count() + 1);
         if std::mem::replace(&mut self.stored, stored) != stored {
@@ -79,40 +93,53 @@ impl OwnBatch {
         let overdue = self.unrecorded.as_ref().filter(|it| it.relay_timeout.has_expired(now));
         overdue.into_iter().flat_map(|_| select_votes(&self.votes, self.get_unrecorded()))
     }
+}
 
+/// The verified votes on one batch.
+pub(crate) struct CountedVotes<'a> {
+    pub(crate) committees: &'a [Committee],
+    pub(crate) votes: &'a [SignedVote],
+    /// The transactions that have a verdict by `votes`, and none on the ledger.
+    pub(crate) indices: IndexSet,
+}
+
+impl CountedVotes<'_> {
     /// Sends the due requests, and returns the transactions whose verdicts may be served from now on.
-    fn advance_storage(
-        &mut self,
+    pub(crate) fn advance_storage(
+        self,
+        progress: &mut Option<UnrecordedVerdicts>,
         now: Now,
         delay_ms: u64,
         network: &Network,
         own_copy: &mut StoredVotes,
         outbox: &mut Outbox,
     ) -> IndexSet {
-        let indices = self.get_unrecorded();
+        let indices = self.indices;
         if indices.is_empty() {
-            self.unrecorded = None;
+            *progress = None;
             return indices;
         }
-        let progress = self.unrecorded.get_or_insert_with(|| UnrecordedVerdicts {
+        let progress = progress.get_or_insert_with(|| UnrecordedVerdicts {
             relay_timeout: Timeout::start(now, RELAY_TIMEOUT_MS),
             request_due_ms: now.time_ms + RECORDING_TIMEOUT_MS,
+            requested: IndexSet::default(),
             confirmations: BTreeMap::new(),
             stored: IndexSet::default(),
             releases: VecDeque::new(),
         });
         if now.time_ms >= progress.request_due_ms {
             progress.request_due_ms = now.time_ms + STORAGE_RETRY_INTERVAL_MS;
+            progress.requested |= indices;
             let get_unconfirmed = |node: &NodeId| {
                 indices - progress.confirmations.get(node).copied().unwrap_or_default()
             };
             let holders = BTreeSet::from_iter(indices.iter().flat_map(|index| {
-                let seats = self.assignment.committees[index].auditors().map(NodeId::Auditor);
+                let seats = self.committees[index].auditors().map(NodeId::Auditor);
                 seats.into_iter().filter(move |it| get_unconfirmed(it).contains(index))
             }));
-            let votes = Vec::from_iter(select_votes(&self.votes, indices).cloned());
+            let votes = Vec::from_iter(select_votes(self.votes, indices).cloned());
             let batch = votes[0].vote.batch;
-            own_copy.set_votes(batch, indices, &votes);
+            own_copy.add_votes(batch, indices, &votes);
             let frame = Message::StoreVotes(batch, votes).to_frame();
             // Only liars split their votes into a frame that is too large for a ledger node.
             let ledger_nodes = (network.firms().map(NodeId::Ledger))
@@ -128,19 +155,16 @@ impl OwnBatch {
 impl Gateway {
     /// Handles the confirmation of `sender` that it has stored the votes on `indices` of `batch`.
     pub(crate) fn handle_votes_stored(&mut self, sender: NodeId, batch: u64, indices: IndexSet) {
-        let Some(OwnBatch { unrecorded: Some(progress), assignment, .. }) =
+        if let Some(OwnBatch { unrecorded: Some(progress), assignment, .. }) =
             self.own_batches.get_mut(&batch)
-        else {
-            return;
-        };
-        let is_counted = |&index: &usize| match sender {
-            NodeId::Auditor(holder) => {
-                assignment.committees.get(index).is_some_and(|it| it.find_seat(holder).is_some())
-            }
-            _ => matches!(sender, NodeId::Ledger(_)),
-        };
-        *progress.confirmations.entry(sender).or_default() |=
-            indices.iter().filter(is_counted).collect();
+        {
+            progress.add_confirmation(&assignment.committees, sender, indices);
+        }
+        if let Some(queried) = self.verdict_queries.batches.get_mut(&batch)
+            && let Some(progress) = &mut queried.recovery.storage
+        {
+            progress.add_confirmation(&queried.committees, sender, indices);
+        }
     }
 
     /// Serves the verdicts whose votes are stored, and submits all votes that the ledger is late with.
@@ -148,7 +172,13 @@ impl Gateway {
         // Another process may call a verdict pending until its last query before the storage expires.
         let delay_ms = if self.is_replicated() { QUERY_LEASE_MS } else { 0 };
         for (&batch, own_batch) in &mut self.own_batches {
-            let released = own_batch.advance_storage(
+            let counted = CountedVotes {
+                committees: &own_batch.assignment.committees,
+                votes: &own_batch.votes,
+                indices: own_batch.get_unrecorded(),
+            };
+            let released = counted.advance_storage(
+                &mut own_batch.unrecorded,
                 now,
                 delay_ms,
                 &self.network,
@@ -161,11 +191,11 @@ impl Gateway {
                 self.payments.apply_change(now.time_ms, change, Some(own_batch));
             }
         }
+        self.advance_vote_recovery(now)?;
         let own_votes = self.own_batches.values().flat_map(|it| it.list_overdue_votes(now));
-        let earlier_votes = (self.stored_votes.list_votes())
-            .filter(|it| !self.own_batches.contains_key(&it.vote.batch));
-        let votes =
-            own_votes.chain(earlier_votes).chain(self.verdict_queries.list_unrecorded_votes());
+        let votes = (own_votes.chain(self.stored_votes.list_votes()))
+            .chain(self.verdict_queries.list_unrecorded_votes())
+            .unique_by(|signed| (signed.vote.batch, signed.signature));
         self.vote_relay.submit_due_votes(now.time_ms, votes, &mut self.follower, &mut self.outbox);
         Ok(self.stored_votes.write_changes(self.index_writer.index())?)
     }

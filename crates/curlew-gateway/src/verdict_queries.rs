@@ -9,12 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_api::PaymentState;
 use curlew_crypto::THRESHOLD;
 use curlew_indexer::index::BatchRecord;
+use curlew_messages::entry::Tag;
 use curlew_messages::message::Message;
 use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
 use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
 
-use crate::{Gateway, GatewayError};
+use crate::vote_recovery::VoteRecovery;
+use crate::{Gateway, GatewayError, Session};
 
 /// How often the holders are asked, and their replies evaluated.
 const QUERY_INTERVAL_MS: u64 = 250;
@@ -25,6 +27,9 @@ const MAX_QUERY_AGE_MS: u64 = 1000;
 const RESULT_LIFETIME_MS: u64 = 500;
 /// The longest time from a query to a `pending` verdict that rests on it.
 pub(crate) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
+/// For this long after its ordering, only the dealing process serves the verdicts of a batch, and needs no
+/// query. It exceeds [`QUERY_LEASE_MS`].
+pub(crate) const DEALER_LEASE_MS: u64 = 5000;
 /// A listing waits 2 to 3 times this long for the holders of a payment.
 const TIMEOUT_INTERVAL_MS: u64 = 10_000;
 /// A request that repeats a payment waits for its holders for this long, and for [`REPLY_BLOCK_COUNT`]
@@ -34,15 +39,16 @@ const REPLY_BLOCK_COUNT: u64 = 3;
 /// The most rows of the index that one evaluation scans for further batches.
 const MAX_SCANNED_BATCH_COUNT: usize = 16_384;
 
-/// A batch of the member that another process dealt, and that lacks a verdict.
-struct QueriedBatch {
-    committees: Vec<Committee>,
+/// A batch of the member that lacks a verdict, which another process may serve.
+pub(crate) struct QueriedBatch {
+    pub(crate) committees: Vec<Committee>,
     /// The payments that are neither refused nor written off, and lack a verdict.
-    unfinished: IndexSet,
+    pub(crate) unfinished: IndexSet,
     /// The transactions that each auditor holds, by its latest reply.
     holdings: BTreeMap<AuditorId, IndexSet>,
-    /// What the holders have stored.
-    votes: VerdictVotes,
+    /// What the holders have stored, or have voted.
+    pub(crate) votes: VerdictVotes,
+    pub(crate) recovery: VoteRecovery,
     /// Those of `unfinished` whose verdicts no process has served, by the last evaluation.
     unserved: IndexSet,
     /// The time and the height at which requests stop waiting for the holders; `None` after both.
@@ -59,7 +65,9 @@ struct Reply {
 #[derive(Default)]
 pub(crate) struct VerdictQueries {
     /// By first position.
-    batches: BTreeMap<u64, QueriedBatch>,
+    pub(crate) batches: BTreeMap<u64, QueriedBatch>,
+    /// The content tags of the payments that this process has dealt, and whose verdicts another may have served.
+    pub(crate) unverified_own_tags: BTreeSet<Tag>,
     replies: BTreeMap<AuditorId, Reply>,
     /// The auditors that have sent a vote with an invalid signature.
     forgers: BTreeSet<AuditorId>,
@@ -69,6 +77,8 @@ pub(crate) struct VerdictQueries {
     /// by then, and need no query.
     earlier_positions: [u64; 2],
     due_ms: u64,
+    /// Whether replies were evaluated, which needs a complete index.
+    has_evaluation: bool,
     /// No other process has served a verdict below this position that the ledger lacks.
     pub(crate) verified_position: u64,
     expiry_ms: u64,
@@ -84,15 +94,24 @@ fn get_unfinished(record: &BatchRecord) -> IndexSet {
     unrefused - record.statements - record.verdicts.indices() - record.written_off
 }
 
+fn compute_deadline(now_ms: u64, height: u64) -> (u64, u64) {
+    (now_ms + REPLY_TIMEOUT_MS, height + REPLY_BLOCK_COUNT)
+}
+
 impl QueriedBatch {
-    fn new(network: &Network, record: &BatchRecord, deadline: (u64, u64)) -> Self {
-        let roster = network.to_version(record.roster_version);
-        let roster = roster.expect("a complete index is not ahead of the roster");
+    /// Returns `None` if `network` lacks the roster of `record`, as it can after a start.
+    fn new(now_ms: u64, height: u64, network: &Network, record: &BatchRecord) -> Option<Self> {
+        let roster = network.to_version(record.roster_version)?;
         let draw = Draw::for_lane(&roster, record.beacon, &record.suspended, record.lane);
-        let committees = draw.assign_batch(record.first_position, record.size).committees;
-        let (holdings, votes, unserved) = Default::default();
-        let (unfinished, deadline) = (get_unfinished(record), Some(deadline));
-        Self { committees, unfinished, holdings, votes, unserved, deadline }
+        Some(Self {
+            committees: draw.assign_batch(record.first_position, record.size).committees,
+            unfinished: get_unfinished(record),
+            holdings: BTreeMap::new(),
+            votes: VerdictVotes::default(),
+            recovery: VoteRecovery::new(now_ms, record.policy_version),
+            unserved: IndexSet::default(),
+            deadline: Some(compute_deadline(now_ms, height)),
+        })
     }
 
     /// Whether the verdict of the transaction at `index` may have been served.
@@ -116,6 +135,13 @@ impl QueriedBatch {
 impl VerdictQueries {
     pub(crate) fn has_batches(&self) -> bool {
         !self.batches.is_empty()
+    }
+
+    /// Applies a change of `record` by the ledger.
+    pub(crate) fn update_batch(&mut self, record: &BatchRecord) {
+        if let Some(queried) = self.batches.get_mut(&record.first_position) {
+            queried.unfinished = get_unfinished(record);
+        }
     }
 
     /// Returns what to report for an accepted payment in `state`, which lacks a verdict, or `None` while the
@@ -157,6 +183,7 @@ impl Gateway {
     /// Handles the reply of `auditor`, which had processed the block at `height`.
     pub(crate) fn handle_held_batches(
         &mut self,
+        now_ms: u64,
         auditor: AuditorId,
         request_ms: u64,
         height: u64,
@@ -165,12 +192,10 @@ impl Gateway {
         let VerdictQueries { batches, replies, forgers, .. } = &mut self.verdict_queries;
         replies.insert(auditor, Reply { request_ms, height });
         batches.values_mut().for_each(|queried| _ = queried.holdings.remove(&auditor));
-        for HeldBatch { batch, indices, votes } in held_batches {
+        for held @ HeldBatch { batch, indices, .. } in held_batches {
             let Some(queried) = batches.get_mut(&batch) else { continue };
-            let find_seat =
-                |index, voter| Committee::find_seat(queried.committees.get(index)?, voter);
             if !forgers.contains(&auditor)
-                && queried.votes.add_votes(&self.network, votes, find_seat).is_ok()
+                && queried.add_votes(now_ms, &self.network, auditor, held).is_ok()
             {
                 queried.holdings.insert(auditor, indices);
             } else {
@@ -192,11 +217,31 @@ impl Gateway {
         if !self.follower.is_synchronized(now_ms) {
             self.verdict_queries.interval_positions = [0; 3];
         }
-        if now_ms < self.verdict_queries.due_ms || !self.has_complete_index() {
-            return Ok(());
+        if self.catch_up.is_importing() {
+            self.verdict_queries = VerdictQueries::default();
+        } else if now_ms >= self.verdict_queries.due_ms
+            || self.has_complete_index() && !self.verdict_queries.has_evaluation
+        {
+            self.verdict_queries.due_ms = now_ms + QUERY_INTERVAL_MS;
+            self.update_queried_batches(now_ms)?;
+            self.evaluate_replies(now_ms);
+            self.send_verdict_queries(now_ms);
         }
-        self.update_queried_batches(now_ms)?;
+        Ok(())
+    }
+
+    fn evaluate_replies(&mut self, now_ms: u64) {
+        // Until its session is replaced, an earlier process can have further votes stored.
+        if !self.has_complete_index() {
+            return;
+        }
+        let is_replicated = self.is_replicated();
         let (height, queries) = (self.height(), &mut self.verdict_queries);
+        if !std::mem::replace(&mut queries.has_evaluation, true) {
+            queries.replies.clear();
+            let deadline = Some(compute_deadline(now_ms, height));
+            queries.batches.values_mut().for_each(|queried| queried.deadline = deadline);
+        }
         let has_replied = |auditor: &AuditorId| {
             queries.replies.get(auditor).is_some_and(|reply| {
                 let is_recent = now_ms.saturating_sub(reply.request_ms) <= MAX_QUERY_AGE_MS;
@@ -220,33 +265,56 @@ impl Gateway {
         } else {
             // The earlier processes have ended, so the result is permanent.
             queries.verified_position = position.max(queries.verified_position);
-            queries.batches.retain(|batch, it| batch + it.committees.len() as u64 > position);
+        }
+        queries.unverified_own_tags.clear();
+        for (batch, queried) in &queries.batches {
+            let Some(own) = self.own_batches.get(batch) else { continue };
+            let unverified = queried.unfinished - queried.unserved;
+            queries
+                .unverified_own_tags
+                .extend(unverified.iter().map(|it| own.records[it].content_tag));
         }
         queries.update_timeout_position(now_ms, self.index_writer.cursor.next_position);
-        queries.due_ms = now_ms + QUERY_INTERVAL_MS;
         queries.expiry_ms = now_ms + RESULT_LIFETIME_MS;
-        let seats = queries.batches.values().flat_map(|queried| {
+    }
+
+    fn send_verdict_queries(&mut self, now_ms: u64) {
+        let seats = self.verdict_queries.batches.values().flat_map(|queried| {
             queried.unfinished.iter().flat_map(|index| queried.committees[index].auditors())
         });
         for auditor in &BTreeSet::from_iter(seats) & &self.connected_auditors {
             let query = Message::GetHeldBatches { request_ms: now_ms };
             self.outbox.send(NodeId::Auditor(auditor), &query);
         }
-        Ok(())
     }
 
     /// Removes the batches that the ledger has finished, and adds further ones from the index.
     fn update_queried_batches(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let deadline = (now_ms + REPLY_TIMEOUT_MS, self.height() + REPLY_BLOCK_COUNT);
+        let (height, is_replicated) = (self.height(), self.is_replicated());
+        let create_batch = |record: &_| QueriedBatch::new(now_ms, height, &self.network, record);
         let (index, [older, newer]) =
             (self.index_writer.index(), self.verdict_queries.earlier_positions);
-        let end_position = if self.is_replicated() { older } else { self.ownership.first_position };
+        let end_position = if is_replicated || self.session == Session::Opening {
+            older
+        } else {
+            self.ownership.first_position
+        };
         let queries = &mut self.verdict_queries;
         queries.earlier_positions = [newer, self.index_writer.cursor.next_position];
         for (&batch, queried) in &mut queries.batches {
             queried.unfinished = self.index_writer.read_batch(batch, get_unfinished)?;
         }
         queries.batches.retain(|_, queried| !queried.unfinished.is_empty());
+        for (&batch, own) in self.own_batches.iter().filter(|_| is_replicated) {
+            if now_ms >= own.ordered_at.time_ms + DEALER_LEASE_MS
+                && !queries.batches.contains_key(&batch)
+            {
+                let queried = self.index_writer.read_batch(batch, |record| {
+                    (!get_unfinished(record).is_empty()).then(|| create_batch(record))?
+                })?;
+                queries.batches.extend(queried.map(|queried| (batch, queried)));
+            }
+        }
         if queries.scanned_position >= end_position {
             return Ok(());
         }
@@ -265,9 +333,11 @@ impl Gateway {
                 && !self.own_batches.contains_key(first_position)
                 && !get_unfinished(record).is_empty()
             {
-                queries
-                    .batches
-                    .insert(*first_position, QueriedBatch::new(&self.network, record, deadline));
+                let Some(queried) = create_batch(record) else {
+                    queries.scanned_position = *first_position;
+                    break;
+                };
+                queries.batches.insert(*first_position, queried);
             }
         }
         Ok(())

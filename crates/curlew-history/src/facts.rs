@@ -141,14 +141,6 @@ impl<'a> Facts<'a> {
         self.faults.iter().any(|(_, fault)| matches!(fault, Fault::Byzantine(node) if node == name))
     }
 
-    /// Whether the process of `name` was down at some time in `interval`.
-    pub fn has_restarted(&self, name: &str, interval: Interval) -> bool {
-        self.faults.iter().any(|(time, fault)| {
-            matches!(fault, Fault::Crash(node) | Fault::DiskLoss(node) if node == name)
-                && time.overlaps(interval)
-        })
-    }
-
     /// Returns the number of firms that have an auditor for which `is_selected` holds.
     pub fn count_firms(&self, is_selected: impl Fn(&str) -> bool) -> usize {
         let auditors = self.auditors.iter().filter(|auditor| is_selected(&auditor.name));

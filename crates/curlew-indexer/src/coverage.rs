@@ -29,7 +29,13 @@ impl RowKind {
     pub(crate) fn from_key(table: Table, key: &[u8]) -> Self {
         match table {
             Table::Progress
-                if [CURSOR_KEY, Coverage::KEY, crate::stored_votes::KEY].contains(&key) =>
+                if [
+                    CURSOR_KEY,
+                    Coverage::KEY,
+                    crate::stored_votes::KEY,
+                    crate::stored_acceptances::KEY,
+                ]
+                .contains(&key) =>
             {
                 Self::Local
             }

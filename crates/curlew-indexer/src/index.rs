@@ -316,6 +316,11 @@ impl Index {
         self.0.is_buffer_full()
     }
 
+    /// Has the earlier writes flushed soon, and does not wait for that.
+    pub fn request_flush(&self) {
+        self.0.request_flush();
+    }
+
     pub(crate) fn write(&self, rows: Vec<Row>) -> io::Result<()> {
         self.0.write(rows)
     }

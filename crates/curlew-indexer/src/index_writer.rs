@@ -215,6 +215,12 @@ impl IndexWriter {
         Ok(Some(self.summarize_change(batch, indices)))
     }
 
+    /// Prepares the unsettled `batch` for [`Self::add_acceptances`] and [`Self::add_verdicts`], which otherwise
+    /// ignore a batch that no event has named since the opening.
+    pub fn cache_batch(&mut self, batch: u64) -> io::Result<()> {
+        self.modify_batch(batch).map(drop)
+    }
+
     /// Marks the transactions with `verdicts` as accepted. One of 4 voters is honest, and votes only
     /// on a transaction that the ledger has accepted or is certain to accept.
     pub fn add_acceptances(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {

@@ -36,12 +36,24 @@ impl StoredVotes {
         Ok(index.get_row(Table::Progress, KEY)?.unwrap_or_default())
     }
 
-    /// Stores the `votes` of `batch`, which make a verdict for each of its unrecorded `indices`.
-    pub fn set_votes(&mut self, batch: u64, indices: IndexSet, votes: &[SignedVote]) {
-        if self.batches.get(&batch).is_none_or(|stored| !(indices - stored.indices).is_empty()) {
-            self.batches.insert(batch, VerdictVotes { indices, votes: votes.to_vec() });
-            self.has_additions = true;
+    /// Adds the `votes` of `batch`, which make a verdict for each of its unrecorded `indices`.
+    pub fn add_votes(&mut self, batch: u64, indices: IndexSet, votes: &[SignedVote]) {
+        let stored = self.batches.entry(batch).or_default();
+        let new_indices = indices - stored.indices;
+        for signed in select_votes(votes, new_indices) {
+            if !stored.votes.contains(signed) {
+                stored.votes.push(signed.clone());
+            }
         }
+        stored.indices |= indices;
+        self.has_additions |= !new_indices.is_empty();
+    }
+
+    /// Returns the votes on the transaction at `position`, unless the ledger has recorded its verdict.
+    pub fn find_votes(&self, position: u64) -> Option<impl Iterator<Item = &SignedVote>> {
+        let (batch, stored) = self.batches.range(..=position).next_back()?;
+        let index = stored.indices.iter().find(|&index| batch + index as u64 == position)?;
+        Some(select_votes(&stored.votes, IndexSet::from_iter([index])))
     }
 
     /// Returns the votes that the ledger lacks.
@@ -75,7 +87,7 @@ impl StoredVotes {
             index.write(vec![(Table::Progress, KEY.to_vec(), self.to_stored())])?;
         }
         if has_additions {
-            index.0.request_flush();
+            index.request_flush();
         }
         Ok(())
     }

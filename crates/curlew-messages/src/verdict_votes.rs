@@ -102,4 +102,6 @@ pub struct HeldBatch {
     pub indices: IndexSet,
     /// Its [`VerdictVotes::votes`].
     pub votes: Vec<SignedVote>,
+    /// The latest vote that it has had to repeat.
+    pub own_vote: Option<SignedVote>,
 }

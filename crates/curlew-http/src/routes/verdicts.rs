@@ -39,7 +39,7 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
     let Query(query) = query?;
     let filter = query.to_filter(parse_member(&gateway, &query.member).await?);
     let limit = parse_page_length(&query)?;
-    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let mut view = gateway.open_view(RecencyQuery::Immediate).await;
     let (mut transactions, mut next) = (Vec::new(), query.from);
     for _ in 0..MAX_SCANNED_PAGE_COUNT {
         let page = match gateway.read_page(&view, next, limit - transactions.len(), filter).await {
@@ -52,6 +52,9 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
         if is_last || transactions.len() >= limit {
             break;
         }
+    }
+    if transactions.iter().any(|listed| listed.is_verdict_unknown) {
+        view.mark_incomplete(BackendError::VerdictUnavailable);
     }
     let directory = &gateway.config.get_directory();
     let transactions = transactions.iter().map(|entry| describe_transaction(directory, entry));

@@ -89,8 +89,8 @@ struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
-    /// By batch, the frame that tells a gateway that its votes are stored.
-    confirmations: BTreeMap<u64, (NodeId, Bytes)>,
+    /// By gateway process and batch, the frame that says that its votes are stored.
+    confirmations: BTreeMap<(NodeId, u64), Bytes>,
     receipt_reports: BTreeMap<u64, Acceptance>,
     /// For each group in `receipts`, when its wait for further batches ends.
     due_times: BTreeMap<GroupKey, u64>,
@@ -365,7 +365,7 @@ impl Witness {
             receipt_reports,
             ..
         } = self.writing.take().unwrap_or_default();
-        for (gateway, frame) in confirmations.into_values() {
+        for ((gateway, _), frame) in confirmations {
             self.outbox.send_frame(gateway, frame);
         }
         for (holder, releases) in releases {

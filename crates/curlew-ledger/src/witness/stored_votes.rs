@@ -20,10 +20,12 @@ pub(super) struct VoteStorage {
 }
 
 impl Witness {
-    /// Stores the `votes` that the process `gateway` has counted for `batch`, if it has submitted that.
+    /// Stores the `votes` that the process `gateway` has counted for `batch`, if that is of its member.
     pub(super) fn store_votes(&mut self, gateway: NodeId, batch: u64, mut votes: Vec<SignedVote>) {
         let Some(unsettled) = self.view.unsettled.get(&batch) else { return };
-        if unsettled.gateway != gateway || self.vote_storage.forged_batches.contains(&batch) {
+        if NodeId::Gateway(unsettled.member) != gateway.to_identity()
+            || self.vote_storage.forged_batches.contains(&batch)
+        {
             return;
         }
         votes.retain(|signed| signed.vote.batch == batch);
@@ -35,7 +37,7 @@ impl Witness {
             return;
         };
         let confirmation = Message::VotesStored(batch, stored.indices).to_frame();
-        self.unwritten.confirmations.insert(batch, (gateway, confirmation));
+        self.unwritten.confirmations.insert((gateway, batch), confirmation);
         self.unwritten.is_due = true;
         if is_changed {
             self.obligations.set_verdict_votes(batch, stored);

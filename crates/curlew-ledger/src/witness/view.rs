@@ -8,6 +8,7 @@ use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::shards::ReplicaId;
 use curlew_messages::{IndexSet, Network, NodeId};
+use curlew_rules::MemberId;
 
 use crate::Ledger;
 use crate::assignment::IndexedAssignment;
@@ -23,7 +24,7 @@ pub struct LedgerView {
 }
 
 pub(super) struct UnsettledBatch {
-    pub(super) gateway: NodeId,
+    pub(super) member: MemberId,
     pub(super) assignment: Arc<IndexedAssignment>,
     /// The transactions that have a verdict or are written off.
     pub(super) finished: IndexSet,
@@ -89,7 +90,7 @@ impl Ledger {
         });
         let unsettled = self.state.batches.iter().map(|(&first_position, batch)| {
             let unsettled = UnsettledBatch {
-                gateway: NodeId::from_replica(batch.member, ReplicaId::from_session(batch.session)),
+                member: batch.member,
                 assignment: batch.verifications.assignment.clone(),
                 finished: batch.verdicts.indices() | batch.written_off,
             };

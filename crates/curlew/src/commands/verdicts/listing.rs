@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use curlew_client::Client;
-use curlew_client::api::{Transaction, VerdictPage, VerdictQuery};
+use curlew_client::api::{Transaction, VerdictPage, VerdictQuery, Verdicts};
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_operator::ledger_reader::LedgerReader;
 
@@ -53,6 +53,7 @@ pub struct Listing<S> {
     /// `from` is the first unread position, and `to` the fixed end.
     query: VerdictQuery,
     is_incomplete: bool,
+    first_unknown_position: Option<u64>,
     pending_deadline: Option<Instant>,
 }
 
@@ -79,7 +80,7 @@ impl<'a> Listing<Connection<'a>> {
 impl<S: PageSource> Listing<S> {
     fn new(source: S, mut query: VerdictQuery, next_position: u64, is_incomplete: bool) -> Self {
         query.to = Some(query.to.unwrap_or(u64::MAX).min(next_position.saturating_sub(1)));
-        Self { source, query, is_incomplete, pending_deadline: None }
+        Self { source, query, is_incomplete, first_unknown_position: None, pending_deadline: None }
     }
 
     /// Returns the next page. It returns `None` only if the earlier pages were complete.
@@ -97,6 +98,9 @@ impl<S: PageSource> Listing<S> {
                 page.transactions.truncate(index);
             }
             self.is_incomplete |= page.transactions.iter().any(|it| it.reaudits.incomplete);
+            let unknown = page.transactions.iter().find(|it| it.verdicts == Verdicts::UNKNOWN);
+            self.first_unknown_position =
+                self.first_unknown_position.or(unknown.map(|it| it.position));
             if std::mem::replace(&mut self.query.from, page.next) != page.next {
                 return Ok(Some(page.transactions));
             }
@@ -112,6 +116,12 @@ impl<S: PageSource> Listing<S> {
             "the listing may lack transactions and re-audit verdicts: {}",
             self.fetch_incomplete_cause().await
         );
+        if let Some(position) = self.first_unknown_position {
+            bail!(
+                "the listing is incomplete: the verdicts of position {position} are unknown until \
+                 enough of its holders reply to the gateway"
+            );
+        }
         Ok(None)
     }
 
@@ -144,6 +154,29 @@ mod tests {
         }
 
         async fn wait_for_blocks(&mut self) {}
+    }
+
+    struct FixedSource(VerdictPage);
+
+    impl PageSource for FixedSource {
+        async fn list_verdicts(&mut self, _: &VerdictQuery) -> anyhow::Result<VerdictPage> {
+            Ok(self.0.clone())
+        }
+
+        async fn wait_for_blocks(&mut self) {}
+    }
+
+    #[tokio::test]
+    async fn listing_with_unknown_verdicts_fails_after_its_last_row() {
+        let create = |position, outcome| ListedTransaction::new(position, MemberId(0), 1, outcome);
+        let unknown = ListedTransaction { is_verdict_unknown: true, ..create(1, None) };
+        let listed = [unknown, create(2, Some(Outcome::PASS))];
+        let transactions = listed.map(|it| it.to_transaction("m01".into())).to_vec();
+        let source = FixedSource(VerdictPage { transactions: transactions.clone(), next: 3 });
+        let mut listing = Listing::new(source, VerdictQuery::default(), 3, false);
+        listing.pending_deadline = Some(Instant::now());
+        assert_eq!(listing.read_page().await.unwrap(), Some(transactions));
+        assert!(listing.read_page().await.unwrap_err().to_string().contains("position 1 "));
     }
 
     #[tokio::test]

@@ -1,0 +1,121 @@
+//! Sends the certified acceptance of an overdue transaction to its holders, so that they vote even if they
+//! cannot reach the ledger. Every process of the member does so, also after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use curlew_indexer::StoredAcceptances;
+use curlew_indexer::index::{BatchRecord, Index};
+use curlew_messages::block::Event;
+use curlew_messages::message::Message;
+use curlew_messages::{IndexSet, NodeId};
+
+use crate::own_batch::EventReference;
+use crate::{Gateway, GatewayError};
+
+/// How long an accepted transaction may lack its verdict before its acceptance is written to the index. The
+/// index is flushed after as long without a block.
+const STORAGE_TIMEOUT_MS: u64 = 500;
+/// How long it may lack it before the holders get the acceptance, and how often that is repeated.
+const RELAY_INTERVAL_MS: u64 = 2000;
+
+/// The acceptances of the member's unsettled batches, by first position.
+#[derive(Default)]
+pub(crate) struct AcceptanceRelay {
+    /// Those that are not in `stored` yet, with their arrival times.
+    recent: BTreeMap<u64, (u64, EventReference)>,
+    stored: StoredAcceptances,
+    relay_due_times_ms: BTreeMap<u64, u64>,
+    has_unwritten_change: bool,
+    has_unflushed_event: bool,
+}
+
+impl AcceptanceRelay {
+    pub(crate) fn load(index: &Index) -> io::Result<Self> {
+        Ok(Self { stored: StoredAcceptances::load(index)?, ..Self::default() })
+    }
+
+    pub(crate) fn add_acceptance(&mut self, now_ms: u64, batch: u64, event: EventReference) {
+        self.recent.insert(batch, (now_ms, event));
+    }
+
+    /// Removes the acceptance of the batch that `event` settles.
+    pub(crate) fn apply_event(&mut self, event: &Event) {
+        if let Event::Settled { batch } = event {
+            self.recent.remove(batch);
+            self.has_unwritten_change |= self.stored.events.remove(batch).is_some();
+        }
+    }
+}
+
+fn get_overdue(record: &BatchRecord) -> IndexSet {
+    record.accepted - record.verdicts.indices() - record.written_off
+}
+
+impl Gateway {
+    /// Stores and sends the acceptances that are due.
+    pub(crate) fn advance_acceptance_relay(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        if !self.catch_up.is_importing() {
+            self.store_acceptances(now_ms)?;
+            self.send_acceptances(now_ms)?;
+        }
+        Ok(())
+    }
+
+    fn store_acceptances(&mut self, now_ms: u64) -> io::Result<()> {
+        let (relay, index) = (&mut self.acceptance_relay, self.index_writer.index());
+        if !relay.recent.is_empty() || !relay.stored.events.is_empty() {
+            // A start from a segment skips the events of the batches below its floor.
+            let settled = ..index.get_coverage()?.get_floor().position;
+            relay.recent.retain(|batch, _| !settled.contains(batch));
+            relay.has_unwritten_change |=
+                relay.stored.events.extract_if(settled, |_, _| true).count() > 0;
+        }
+        let due = relay.recent.extract_if(.., |_, it| now_ms >= it.0 + STORAGE_TIMEOUT_MS);
+        for (batch, (arrival_ms, event)) in due {
+            if !self.index_writer.read_batch(batch, get_overdue)?.is_empty() {
+                relay.stored.beacon_key = self.follower.beacon_key().map(|(key, _)| key.clone());
+                relay.stored.events.insert(batch, event.prove());
+                relay.relay_due_times_ms.entry(batch).or_insert(arrival_ms + RELAY_INTERVAL_MS);
+                (relay.has_unwritten_change, relay.has_unflushed_event) = (true, true);
+            }
+        }
+        if std::mem::take(&mut relay.has_unwritten_change) {
+            relay.relay_due_times_ms.retain(|batch, _| relay.stored.events.contains_key(batch));
+            relay.stored.write_row(index)?;
+        }
+        if now_ms >= self.follower.get_block_time() + STORAGE_TIMEOUT_MS
+            && std::mem::take(&mut relay.has_unflushed_event)
+        {
+            index.request_flush();
+        }
+        Ok(())
+    }
+
+    fn send_acceptances(&mut self, now_ms: u64) -> io::Result<()> {
+        let AcceptanceRelay { stored, relay_due_times_ms, .. } = &mut self.acceptance_relay;
+        let Some(beacon_key) = &stored.beacon_key else { return Ok(()) };
+        for (&batch, event) in &stored.events {
+            let due_ms = relay_due_times_ms.entry(batch).or_default();
+            if now_ms < *due_ms {
+                continue;
+            }
+            *due_ms = now_ms + RELAY_INTERVAL_MS;
+            let own = self.own_batches.get(&batch);
+            let (committees, counted) = match (own, self.verdict_queries.batches.get(&batch)) {
+                (Some(own), _) => (&own.assignment.committees, own.count.verdicts.indices()),
+                (None, Some(queried)) => (&queried.committees, queried.votes.indices),
+                (None, None) => continue,
+            };
+            let overdue = self.index_writer.read_batch(batch, get_overdue)? - counted;
+            let committees = overdue.iter().filter_map(|index| committees.get(index));
+            let key_frame = Message::BeaconKey(beacon_key.clone()).to_frame();
+            let frame = Message::Acceptance(Box::new(event.clone())).to_frame();
+            for holder in BTreeSet::from_iter(committees.flat_map(|it| it.auditors())) {
+                self.outbox.send_frame(NodeId::Auditor(holder), key_frame.clone());
+                self.outbox.send_frame(NodeId::Auditor(holder), frame.clone());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! Serves the verdicts of a queried batch without the ledger and without the process that dealt it.
+//!
+//! The holders' [replies](crate::verdict_queries) have their own votes. Any process of the member counts
+//! those, and then makes them [durable](crate::unrecorded_verdicts) as the dealing process would.
+
+use std::collections::BTreeMap;
+
+use curlew_crypto::InvalidSignature;
+use curlew_follower::pacing::Now;
+use curlew_indexer::IndexWriter;
+use curlew_messages::report::SignedVote;
+use curlew_messages::verdict_votes::HeldBatch;
+use curlew_messages::{AuditorId, Committee, Network, Outcomes};
+
+use crate::own_batch::VoteCount;
+use crate::unrecorded_verdicts::{CountedVotes, UnrecordedVerdicts};
+use crate::verdict_queries::{DEALER_LEASE_MS, QueriedBatch};
+use crate::{Gateway, GatewayError};
+
+/// How long a batch is queried before the holders' own votes count. A ledger that is merely slow records
+/// them sooner, and needs no copy from each process.
+const RECOVERY_TIMEOUT_MS: u64 = 3000;
+
+pub(crate) struct VoteRecovery {
+    start_ms: u64,
+    policy_version: u64,
+    /// Each holder's verified vote. A later one covers all that still lacks a verdict.
+    own_votes: BTreeMap<AuditorId, SignedVote>,
+    pub(crate) storage: Option<UnrecordedVerdicts>,
+}
+
+impl VoteRecovery {
+    pub(crate) fn new(now_ms: u64, policy_version: u64) -> Self {
+        let start_ms = now_ms + RECOVERY_TIMEOUT_MS;
+        Self { start_ms, policy_version, own_votes: BTreeMap::new(), storage: None }
+    }
+}
+
+impl QueriedBatch {
+    /// Adds the votes in the reply of `holder`.
+    pub(crate) fn add_votes(
+        &mut self,
+        now_ms: u64,
+        network: &Network,
+        holder: AuditorId,
+        HeldBatch { batch, mut votes, own_vote, .. }: HeldBatch,
+    ) -> Result<(), InvalidSignature> {
+        let VoteRecovery { start_ms, policy_version, own_votes, .. } = &mut self.recovery;
+        let is_relevant =
+            |it: &SignedVote| (it.vote.batch, it.vote.policy_version) == (batch, *policy_version);
+        let find_seat = |index, voter| Committee::find_seat(self.committees.get(index)?, voter);
+        votes.retain(is_relevant);
+        self.votes.add_votes(network, votes, find_seat)?;
+        let known = own_votes.get(&holder).map(|it| it.vote.outcomes.indices());
+        let needed = self.unfinished - self.votes.indices - known.unwrap_or_default();
+        if let Some(signed) = own_vote.filter(is_relevant)
+            && signed.auditor == holder
+            && now_ms >= *start_ms
+            && !(signed.vote.outcomes.indices() & needed).is_empty()
+        {
+            signed.verify(network)?;
+            let proof_root = signed.vote.proof_root;
+            own_votes.insert(holder, signed);
+            let matching = own_votes.values().filter(|it| it.vote.proof_root == proof_root);
+            self.votes.add_votes(network, matching.cloned().collect(), find_seat)?;
+        }
+        Ok(())
+    }
+}
+
+impl Gateway {
+    /// Has the votes of the queried batches stored, and serves the verdicts of those that are.
+    pub(crate) fn advance_vote_recovery(&mut self, now: Now) -> Result<(), GatewayError> {
+        let delay_ms = if self.is_replicated() { DEALER_LEASE_MS } else { 0 };
+        let mut released_verdicts = Vec::new();
+        for (&batch, queried) in &mut self.verdict_queries.batches {
+            let QueriedBatch { committees, votes, unfinished, recovery, .. } = queried;
+            let counted = CountedVotes {
+                committees,
+                votes: &votes.votes,
+                indices: votes.indices & *unfinished,
+            };
+            let released = counted.advance_storage(
+                &mut recovery.storage,
+                now,
+                delay_ms,
+                &self.network,
+                &mut self.stored_votes,
+                &mut self.outbox,
+            );
+            if !released.is_empty() {
+                let verdicts = VoteCount::from_votes(committees, &votes.votes).verdicts;
+                released_verdicts.push((batch, verdicts.select(released)));
+            }
+        }
+        (released_verdicts.iter())
+            .try_for_each(|(batch, verdicts)| self.serve_verdicts(now.time_ms, *batch, verdicts))
+    }
+
+    fn serve_verdicts(
+        &mut self,
+        now_ms: u64,
+        batch: u64,
+        verdicts: &Outcomes,
+    ) -> Result<(), GatewayError> {
+        self.index_writer.cache_batch(batch)?;
+        for add_change in [IndexWriter::add_acceptances, IndexWriter::add_verdicts] {
+            if let Some(change) = add_change(&mut self.index_writer, batch, verdicts) {
+                self.activity.record_change(&change);
+                self.payments.apply_change(now_ms, change, self.own_batches.get(&batch));
+            }
+        }
+        // No client may wait for these payments, so there may be no update to publish.
+        self.index_writer.write_changes()?;
+        self.payments.statistics.publication_count += 1;
+        Ok(())
+    }
+}
