@@ -5,6 +5,7 @@ mod builder;
 mod entry;
 mod list;
 mod ofac_csv;
+mod persons;
 mod plain;
 mod tables;
 mod xml_lists;

@@ -9,6 +9,7 @@ use curlew_rules::{
 use regex::Regex;
 
 use super::entry::{NAME_SEPARATOR, is_number};
+use super::persons::{is_family_name, is_institution, parse_given_names};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 use crate::table::is_date;
 
@@ -68,15 +69,6 @@ const NAME_LABELS: [&str; 14] = [
     "address",
 ];
 
-/// Text with one of these words is a place, and not a person's given names.
-const PLACE_WORDS: &str = "saint st san new north south east west united great republic federation \
-    kingdom city town port island islands isle oblast krai region province district state street \
-    hong dhabi arabia lanka rica aires lumpur aviv angeles paulo nizhny novgorod";
-
-/// Family names that have the syntax of a BIC.
-static FAMILY_NAMES: LazyLock<HashSet<&str>> =
-    LazyLock::new(|| include_str!("../../data/family-names.txt").split_whitespace().collect());
-
 #[derive(Default)]
 pub(super) struct LineValues {
     /// The line without its item mark, and the identifiers and the name in it.
@@ -85,6 +77,9 @@ pub(super) struct LineValues {
     pub(super) possible_values: Vec<String>,
     /// The one word before a comma, which is a family name, or a whole name before a remark.
     pub(super) leading_word: Option<String>,
+    /// The family name beside one given name. It is listed without variants, since that one word may
+    /// still be a remark.
+    pub(super) family_name: Option<String>,
 }
 
 /// Returns `line` up to its comment. In `Account # 123456`, `#` is part of the label.
@@ -117,7 +112,10 @@ pub(super) fn split_line(line: &str) -> LineValues {
     // A family name before a comma may have the syntax of a BIC, and so may a cell of a table.
     let parts = text.split(',').map(str::trim);
     if parts.clone().any(is_code) {
-        let is_value = |part: &&str| is_code(part) || (has_business_term(part) && is_name(part));
+        let is_value = |part: &&str| {
+            (is_code(part) && !is_family_name(part, &text))
+                || (has_business_term(part) && is_name(part))
+        };
         result.possible_values.extend(parts.filter(is_value).map(str::to_owned));
     }
     // An unknown word before a colon may be a label too.
@@ -127,13 +125,21 @@ pub(super) fn split_line(line: &str) -> LineValues {
     for text in [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1)) {
         match find_name_before_remark(text) {
             Some((name, ", ")) if !name.contains(' ') => {
-                result.leading_word = (!is_person(text)).then(|| name.to_owned())
+                match text.split_once(", ").and_then(|(_, rest)| parse_given_names(rest)) {
+                    Some(names) => result.family_name = (names.len() == 1).then(|| name.to_owned()),
+                    None => result.leading_word = Some(name.to_owned()),
+                }
             }
             name => result.possible_values.extend(name.map(|(name, _)| name.to_owned())),
         }
     }
+    let mut words = text.split_whitespace().map(trim_word).filter(|word| !is_capitalized(word));
+    if result.family_name.is_none() && words.clone().count() == 1 {
+        result.family_name = words.find(|word| is_family_name(word, &text)).map(str::to_owned);
+    }
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
+    result.leading_word.take_if(|word| seen_values.contains(word));
     result
 }
 
@@ -158,19 +164,6 @@ fn find_name_before_remark(text: &str) -> Option<(&str, &str)> {
         ((has_words || is_single_value) && is_value && !is_legal_form)
             .then_some((name, remark.as_str()))
     })
-}
-
-/// Whether `text` has a known family name before its comma, or several given names after it.
-fn is_person(text: &str) -> bool {
-    let Some((first_word, rest)) = text.split_once(", ") else { return false };
-    let is_given_name = |word: &str| {
-        word.starts_with(char::is_uppercase)
-            && !word.contains(',')
-            && !PLACE_WORDS.split(' ').any(|place| place.eq_ignore_ascii_case(trim_word(word)))
-            && !is_identifier_label(trim_word(word))
-    };
-    is_family_name(first_word, text)
-        || (rest.contains(' ') && rest.split_whitespace().all(is_given_name))
 }
 
 /// Whether `text`, found before a colon, is a label and not a name.
@@ -308,20 +301,6 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
         values.extend((is_institution(name) && is_name(name)).then(|| name.to_owned()));
     }
     values
-}
-
-/// Whether `value`, one of the words of `line`, is a person's family name. The
-/// syntax does not tell `MARTINEZ, Ivo` from `SABRRUMM, Moscow`.
-pub(super) fn is_family_name(value: &str, line: &str) -> bool {
-    FAMILY_NAMES.contains(&*value.to_ascii_uppercase())
-        && !is_institution(line)
-        && !line
-            .split(|character: char| !character.is_alphanumeric())
-            .any(|word| ["BIC", "SWIFT"].iter().any(|label| label.eq_ignore_ascii_case(word)))
-}
-
-pub(super) fn is_institution(name: &str) -> bool {
-    has_business_term(name) || name.to_uppercase().contains("BANK")
 }
 
 fn is_capitalized(word: &str) -> bool {

@@ -7,8 +7,9 @@ use curlew_rules::{
     has_business_term, is_screened,
 };
 
-use super::annotations::{LineValues, is_family_name, is_word, split_line};
+use super::annotations::{LineValues, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
+use super::persons::is_family_name;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
@@ -48,18 +49,21 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
-        let LineValues { values, possible_values, leading_word } = split_line(text);
+        let LineValues { values, possible_values, leading_word, family_name } = split_line(text);
         if values[0] != text {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
         }
-        if !possible_values.is_empty() {
-            let readings = possible_values.join(" and as ");
+        let readings = [&possible_values, leading_word.as_slice()].concat().join(" and as ");
+        if !readings.is_empty() {
             self.add_warning(format!(
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
         if let Some(word) = leading_word {
             self.add_keys(entry_index, &expand_listed_name(&word, EntryKind::Unknown));
+        }
+        if let Some(name) = family_name {
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
         }
         for value in values.iter().chain(&possible_values) {
             if values.contains(value) || !is_family_name(value, text) {

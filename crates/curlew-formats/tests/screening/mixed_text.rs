@@ -255,7 +255,7 @@ fn comma_separates_a_name_with_a_digit_from_its_legal_form() {
 fn family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
     for (line, listed, unlisted) in [
         ("MARTINEZ, Ivo", "Ivo Martinez|MARTINEZ", "Marti Nezana|Martinez Ana"),
-        ("GONZALEZ Pedro", "Gonzalez, Pedro", "GONZALEZ EVA"),
+        ("GONZALEZ Pedro", "Gonzalez, Pedro|GONZALEZXXX", "GONZALEZ EVA"),
         ("3. ANDERSON, Ivo (born 1970)", "Anderson, Ivo", "Anderson Amy"),
     ] {
         assert_matches(&read_list(line).unwrap(), listed, unlisted);
@@ -266,9 +266,25 @@ fn family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
 }
 
 #[test]
-#[should_panic(expected = "Examplov Ana")]
-fn known_issue_rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
-    assert_matches(&read_list("EXAMPLOV, Ivan").unwrap(), "", "Examplov Ana");
+fn rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
+    for line in ["EXAMPLOV, Ivan", "Ivan EXAMPLOV", "2. EXAMPLOV, Ivan Petrovich (born 1970)"] {
+        let unlisted = "Examplov Ana|Examplov Ltd|Ivan GmbH";
+        assert_matches(&read_list(line).unwrap(), "Ivan Examplov", unlisted);
+    }
+}
+
+#[test]
+fn bic_covers_its_branches_beside_a_bank_or_city_that_is_a_given_name() {
+    for line in
+        ["SKUAAEAD, Sofia", "SKUAAEAD, Saman", "SKUAAEAD, Raymond James", "Vladimir SKUAAEAD"]
+    {
+        assert_matches(&read_list(line).unwrap(), "SKUAAEADKST", "");
+    }
+    assert_matches(
+        &read_list("SKUARUMM, Ivan\nSKUAIRTH, Ivan").unwrap(),
+        "SKUARUMMKST|SKUAIRTHKST",
+        "",
+    );
 }
 
 #[test]
@@ -331,14 +347,25 @@ fn name_is_listed_although_one_of_its_words_could_be_a_label_or_a_bic() {
 }
 
 #[test]
-#[should_panic(expected = "Bosch GmbH")]
-fn known_issue_listed_person_matches_no_company_with_that_family_name() {
-    assert_matches(&read_list("Bosch, Juan").unwrap(), "Juan Bosch", "Bosch GmbH");
+fn listed_person_matches_no_company_with_that_family_name() {
+    for given_names in ["Juan", "JOSÉ", "Juan Carlos", "Jean-Pierre", "John F.", "Пётр Ильгизович"]
+    {
+        let list = read_list(&format!("Bosch, {given_names}")).unwrap();
+        assert_matches(&list, &format!("{given_names} Bosch"), "Bosch GmbH");
+        assert_eq!(list.coverage().warnings, [""; 0]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the listed name has no entry")]
-fn known_issue_plain_list_loads_a_name_of_one_word_before_a_city_of_two_words() {
-    let list = read_list("Exampleflot, Bandar Abbas").unwrap();
-    assert!(list.find_entry("Exampleflot").is_some(), "the listed name has no entry");
+fn plain_list_loads_a_name_of_one_word_before_any_place_or_remark() {
+    let remarks = "Bandar Abbas|Jebel Ali|Santa Cruz|Juan Rosa Street|Sofia|Ras Al Khaimah|Cayman Brac|\
+        Asset Freeze|Набережные Челны|U.K.";
+    for remark in remarks.split('|') {
+        for name in ["Exampleflot", "Martinez"] {
+            let list = read_list(&format!("{name}, {remark}")).unwrap();
+            assert!(list.find_entry(name).is_some(), "{name}, {remark} has no entry");
+            assert_matches(&list, &format!("{name} JSC"), "");
+            assert_eq!(list.coverage().warnings.len(), 1, "{remark}");
+        }
+    }
 }
