@@ -22,8 +22,9 @@ pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
 pub use payments::{
-    LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader, PaymentWriter,
-    REFERENCES_COLUMN, format_list_cell, read_payments,
+    FORMER_FIELDS_COLUMN, LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin,
+    PaymentReader, PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell,
+    read_payments,
 };
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,

@@ -2,6 +2,7 @@
 
 mod csv_reader;
 mod csv_writer;
+mod former_fields;
 mod iso20022;
 mod list_cells;
 
@@ -10,6 +11,7 @@ use std::io::Read;
 pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::PaymentRecord;
+pub use former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use list_cells::format_list_cell;
 
 use crate::source::Source;

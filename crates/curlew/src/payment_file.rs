@@ -168,6 +168,11 @@ impl PaymentFile {
         Ok(self.spawn_parser(|(row, _)| row)?.0)
     }
 
+    /// Like [`Self::read_chunks`], with the origin of each row.
+    pub fn read_chunks_with_origins(&self) -> anyhow::Result<ChunkReceiver<LocatedPayment>> {
+        Ok(self.spawn_parser(|payment| payment)?.0)
+    }
+
     /// Fails if the file was written after it was opened, so that unchecked rows are not used.
     pub fn ensure_unchanged(&self) -> anyhow::Result<()> {
         if let Content::File { file, revision } = &self.content {

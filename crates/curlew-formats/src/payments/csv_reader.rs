@@ -6,6 +6,7 @@ use curlew_rules::{
     MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number, is_screened,
 };
 
+use super::former_fields::{FORMER_FIELDS_COLUMN, parse_former_fields};
 use super::list_cells::{find_wrapped_values, split_unquoted_values, split_values};
 use super::{LocatedPayment, PaymentOrigin};
 use crate::InputError;
@@ -83,6 +84,7 @@ pub(super) struct CsvPayments<'a> {
 struct RowConverter {
     indices: [usize; COLUMNS.len()],
     references_index: usize,
+    former_fields_index: usize,
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
     address_line_indices: Vec<usize>,
@@ -114,7 +116,11 @@ impl<'a> CsvPayments<'a> {
     pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
         self.table.read_row(|row| {
             let record = self.converter.convert_row(row)?;
-            let former_records = self.converter.list_former_records(row, &record);
+            let cell = row.get(self.converter.former_fields_index);
+            let former_records = match cell {
+                "" => self.converter.list_former_records(row, &record),
+                _ => parse_former_fields(cell, &record)?,
+            };
             Ok(((row.line, record), PaymentOrigin { former_records }))
         })
     }
@@ -125,6 +131,7 @@ impl RowConverter {
         let mut converter = Self {
             indices: header.get_indices(COLUMNS)?,
             references_index: header.get_indices([REFERENCES_COLUMN])?[0],
+            former_fields_index: header.get_indices([FORMER_FIELDS_COLUMN])?[0],
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
             address_line_indices: Vec::new(),
@@ -138,7 +145,7 @@ impl RowConverter {
             let normalized_title: String = normalize_title(title).collect();
             if title.is_empty()
                 || converter.indices.contains(&index)
-                || index == converter.references_index
+                || [converter.references_index, converter.former_fields_index].contains(&index)
             {
                 continue;
             } else if normalized_title.starts_with("otheridentifier") {

@@ -12,6 +12,7 @@ use ids::{PaymentIds, TransactionIds};
 use members::MemberResolver;
 use totals::Totals;
 
+use super::list_cells::split_converted_lists;
 use super::{LocatedPayment, PaymentOrigin};
 use crate::iso20022::{
     MessageFinder, MessageStart, MessageType, check_header_size, check_no_nested_message,
@@ -212,7 +213,9 @@ impl<'a> IsoPayments<'a> {
         }
         let record = build_record(payment_id, parties);
         let mut former_records = Vec::new();
-        if let Some(mut former) = former_id.map(|id| build_record(id, former_parties)) {
+        let former = former_id.map(|id| build_record(id, former_parties));
+        let converted_former = former.as_ref().and_then(split_converted_lists);
+        for mut former in former.into_iter().chain(converted_former) {
             for member in &members {
                 for counterparty in &counterparties {
                     (former.member, former.counterparty) = (member.clone(), counterparty.clone());

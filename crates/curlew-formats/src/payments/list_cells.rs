@@ -4,6 +4,8 @@
 
 use std::borrow::Cow;
 
+use curlew_rules::PaymentRecord;
+
 const LIST_SEPARATORS: [char; 3] = [';', '|', '\n'];
 
 /// Returns the cell of a payments file that is read as `values`.
@@ -25,6 +27,17 @@ pub(super) fn split_values(cell: &str) -> Vec<Cow<'_, str>> {
 pub(super) fn split_unquoted_values(cell: &str) -> Vec<Cow<'_, str>> {
     let values = cell.split(LIST_SEPARATORS).map(str::trim);
     values.filter(|value| !value.is_empty()).map(Cow::from).collect()
+}
+
+/// Returns `record` as releases up to 0.2.0 read it after their conversion to CSV, if that splits a value.
+pub(super) fn split_converted_lists(record: &PaymentRecord) -> Option<PaymentRecord> {
+    let lists = [&record.other_identifiers, &record.other_names, &record.address_lines];
+    lists.into_iter().flatten().any(|value| value.contains(LIST_SEPARATORS)).then(|| {
+        let [other_identifiers, other_names, address_lines] = lists.map(|values| {
+            split_unquoted_values(&values.join(";")).into_iter().map(String::from).collect()
+        });
+        PaymentRecord { other_identifiers, other_names, address_lines, ..record.clone() }
+    })
 }
 
 /// Returns the parts of `cell` that are one value if a line break wraps it and separates nothing.

@@ -7,7 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
-use curlew_formats::{PAYMENT_COLUMNS, REFERENCES_COLUMN, format_list_cell, is_balance_file};
+use curlew_formats::{
+    FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, format_former_fields,
+    format_list_cell, is_balance_file,
+};
 use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
@@ -137,12 +140,19 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
         Ok(())
     });
     report_duplicates(&file, &summary.await?);
-    let column_count = PAYMENT_COLUMNS.len() + usize::from(has_references.into_inner());
+    let column_count = match has_references.into_inner() {
+        true => PAYMENT_COLUMNS.len() + 1 + usize::from(has_former_records(&file).await?),
+        false => PAYMENT_COLUMNS.len(),
+    };
     let mut writer = RowWriter::open_stdout(format, &CONVERTED_COLUMNS[..column_count])?;
-    let mut chunks = file.read_chunks()?;
+    let mut chunks = file.read_chunks_with_origins()?;
     while let Some(rows) = chunks.recv().await.transpose()? {
         file.ensure_unchanged()?;
-        for (line, record) in rows {
+        for ((line, record), origin) in rows {
+            let former_fields = match column_count == CONVERTED_COLUMNS.len() {
+                true => format_former_fields(&record, &origin.former_records),
+                false => String::new(),
+            };
             let fields = record.validate().with_context(|| format!("line {line}"))?;
             let record = PaymentRecord {
                 amount: format_amount(fields.amount, fields.currency),
@@ -150,19 +160,29 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
                 settlement_date: fields.settlement_date.to_string(),
                 ..record
             };
-            write_payment_row(&mut writer, &record, column_count)?;
+            write_payment_row(&mut writer, &record, &former_fields, column_count)?;
         }
     }
     Ok(writer.finish()?)
 }
 
+async fn has_former_records(file: &PaymentFile) -> anyhow::Result<bool> {
+    let (mut chunks, mut has_records) = (file.read_chunks_with_origins()?, false);
+    // All reads share one file offset, so this parser must end before the next one starts.
+    while let Some(payments) = chunks.recv().await.transpose()? {
+        has_records |= payments.iter().any(|(_, origin)| !origin.former_records.is_empty());
+    }
+    Ok(has_records)
+}
+
 static CONVERTED_COLUMNS: LazyLock<Vec<&str>> =
-    LazyLock::new(|| [&PAYMENT_COLUMNS[..], &[REFERENCES_COLUMN]].concat());
+    LazyLock::new(|| [&PAYMENT_COLUMNS[..], &[REFERENCES_COLUMN, FORMER_FIELDS_COLUMN]].concat());
 
 /// Writes the first `column_count` of the [`CONVERTED_COLUMNS`] of `record`.
 pub fn write_payment_row(
     writer: &mut RowWriter,
     record: &PaymentRecord,
+    former_fields: &str,
     column_count: usize,
 ) -> std::io::Result<()> {
     writer.write_row(
@@ -183,6 +203,7 @@ pub fn write_payment_row(
             format_list_cell(&record.other_names).as_str().into(),
             format_list_cell(&record.address_lines).as_str().into(),
             record.message_references.as_str().into(),
+            former_fields.into(),
         ][..column_count],
     )
 }

@@ -30,8 +30,7 @@ impl PaymentFile {
         if gateways.select_reader().await?.get_status().await?.first_revised_position == Some(0) {
             return Ok(());
         }
-        let (mut chunks, mut former_ids) =
-            (self.spawn_parser(|payment| payment)?.0, FormerIds::new());
+        let (mut chunks, mut former_ids) = (self.read_chunks_with_origins()?, FormerIds::new());
         // The next read reports an error in the file.
         while let Some(Ok(payments)) = chunks.recv().await {
             let candidates = payments.into_iter().flat_map(|((_, record), origin)| {

@@ -85,8 +85,12 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
         cluster.run_command("submit converted.csv --wait")
     };
     // Release 0.2.0 sends no references, and does not escape the id.
-    let convert_to_former =
-        |lines: [String; 2]| lines.map(|it| it.rsplit_once(',').unwrap().0.replace("%2F", "/"));
+    let convert_to_former = |lines: [String; 2]| {
+        lines.map(|line| {
+            let cells = Vec::from_iter(line.split(',').take(curlew_formats::PAYMENT_COLUMNS.len()));
+            cells.join(",").replace("%2F", "/")
+        })
+    };
     let later_text = text.replace("PAY/27", "PAY/29");
     let rows = submit_lines(convert_to_former(convert_payment(&later_text, "F29"))).expect_rows();
     assert_eq!(list_new_rows(&later_text), select_columns(&rows, &columns));
