@@ -16,4 +16,13 @@
 
 **Test.** `family_name_with_the_syntax_of_a_bic_matches_no_longer_name` failed without the fix.
 
-**Open.** Any other family name still counts as a BIC too, with a warning, since an exemption clears a false match and nothing shows a false pass. Of the persons whose family name has that syntax, the table covers 2,559 of 5,196 in the exclusion list of the US Department of Health and Human Services, and only 24 of 378 in the SDN list. Official lists are not affected. See `known_issue_rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name`.
+## Rare family names
+
+The table covers only 24 of the 378 such persons of the SDN list, so `EXAMPLOV, Ivan` still matched `Examplov Ana`. A word is now also a family name beside exactly one
+[known given name](bug-one-word-list-entries.md#places-and-given-names), unless it resembles a BIC: no vowel in its bank or location code, a doubled location letter, or the initial of that name.
+`Julius Baer` and `Raymond James` are two words, so they keep their branches. Of 6,471 pairs of a BIC of `schwifty` and any one word of its bank's name, 7 lose their branches of 3 letters and
+their IBANs, such as `BAERLULU, Julius`; the BIC itself stays listed. `rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name` was an expected failure.
+
+The family name is listed without variants, which restores the case `GONZALEZXXX` that an earlier fix had removed from its test.
+
+Beside an unknown given name, the word has both readings and a warning, as documented: an exemption clears a false match, and nothing shows a false pass.

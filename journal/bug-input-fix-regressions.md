@@ -8,6 +8,4 @@
 | So did a name with a word that has the syntax of a BIC, beside a BIC. | The name was cut at every such word. | The line without its first or last such word is listed too. | the same |
 | A row with a listed `ship_to` got the `pass` of an earlier row without one, on an upgraded network. | The row's former record stood in for it at any position. | Under the same id it does so only before the upgrade. | `payment_from_after_the_upgrade_conflicts_with_a_further_recipient` |
 
-The rates of false matches were not measured again.
-
-**Open.** `Bosch, Juan` also lists `Bosch`, and so fails `Bosch GmbH`. The line has the form of `Exampleflot, Moscow`, whose party would otherwise pass, which is worse.
+`Bosch, Juan` also failed `Bosch GmbH`, until [a table of given names](bug-one-word-list-entries.md#places-and-given-names) told it from `Exampleflot, Moscow`.

@@ -15,7 +15,7 @@ from pathlib import Path
 from pkgutil import iter_modules
 from typing import Any
 
-# Nearly every given name is also the name of a village, or a former name of a town.
+# Many given names are also the name of a village, or a former name of a town.
 MIN_POPULATION = 15_000
 MIN_POPULATION_FOR_ALTERNATE_NAMES = 300_000
 
@@ -69,7 +69,9 @@ def main() -> None:
     homonyms = {
         "_".join(words)
         for words in map(split_words, [*iter_place_names(), *iter_bank_names()])
-        if words and names.issuperset(words)
+        if words
+        and words[0] in names
+        and all(word in names or len(word) == 1 for word in words)
     }
     for file_name, table in [("given-names.txt", names), ("homonyms.txt", homonyms)]:
         text = textwrap.fill(" ".join(sorted(table)), 120)

@@ -5,11 +5,12 @@ use std::sync::LazyLock;
 
 use curlew_rules::{
     MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
+    is_incomplete_name,
 };
 use regex::Regex;
 
 use super::entry::{NAME_SEPARATOR, is_number};
-use super::persons::{is_family_name, is_institution, parse_given_names};
+use super::persons::{is_family_name, is_institution, parse_given_names, remove_remark};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 use crate::table::is_date;
 
@@ -116,7 +117,7 @@ pub(super) fn split_line(line: &str) -> LineValues {
             (is_code(part) && !is_family_name(part, &text))
                 || (has_business_term(part) && is_name(part))
         };
-        result.possible_values.extend(parts.filter(is_value).map(str::to_owned));
+        result.possible_values.extend(parts.clone().filter(is_value).map(str::to_owned));
     }
     // An unknown word before a colon may be a label too.
     let unlabeled_text = text
@@ -133,9 +134,11 @@ pub(super) fn split_line(line: &str) -> LineValues {
             name => result.possible_values.extend(name.map(|(name, _)| name.to_owned())),
         }
     }
-    let mut words = text.split_whitespace().map(trim_word).filter(|word| !is_capitalized(word));
-    if result.family_name.is_none() && words.clone().count() == 1 {
-        result.family_name = words.find(|word| is_family_name(word, &text)).map(str::to_owned);
+    let words = Vec::from_iter(remove_remark(&text).split_whitespace());
+    let words = words.iter().copied().filter(|word| words.len() == 2 && !is_capitalized(word));
+    let mut codes = parts.filter(|part| is_code(part)).chain(words);
+    if let Some(code) = codes.find(|code| is_family_name(code, &text)) {
+        result.family_name = Some(code.to_owned());
     }
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
@@ -153,7 +156,8 @@ fn find_name_before_remark(text: &str) -> Option<(&str, &str)> {
         let next_part = rest.split(',').next().unwrap_or(rest);
         let is_legal_form = remark.as_str() == ", "
             && has_business_term(next_part)
-            && !is_distinctive_name(next_part);
+            && !is_distinctive_name(next_part)
+            && is_incomplete_name(next_part);
         let has_words = name.contains(' ') && name.split_whitespace().any(is_word);
         let next_word = text[remark.start()..].split_whitespace().next().unwrap_or_default();
         let is_single_value = !name.contains(' ')

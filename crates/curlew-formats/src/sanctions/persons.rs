@@ -26,16 +26,21 @@ static GIVEN_NAMES: WordTable =
 static HOMONYMS: WordTable =
     LazyLock::new(|| include_str!("../../data/homonyms.txt").split_whitespace().collect());
 
-/// What ends a person's given names.
+/// What ends a person's given names. A comma does not, since it may follow a town in an address.
 static NAME_END: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"[,:(]|\s[-–—]\s|\s(?:DOB|[Bb]orn)\b").expect("valid pattern"));
+    LazyLock::new(|| Regex::new(r"[:(]|\s[-–—]\s|,?\s(?:DOB|[Bb]orn)\b").expect("valid pattern"));
 
 const PATRONYMIC_ENDINGS: [&str; 8] =
     ["ovich", "evich", "ovna", "evna", "ович", "евич", "овна", "евна"];
 
+/// Returns `text` up to a remark about a person.
+pub(super) fn remove_remark(text: &str) -> &str {
+    NAME_END.split(text).next().unwrap_or(text)
+}
+
 /// Returns the words at the start of `text` if they can only be a person's given names.
 pub(super) fn parse_given_names(text: &str) -> Option<Vec<String>> {
-    let names = NAME_END.split(text).next()?;
+    let names = remove_remark(text);
     let letters =
         String::from_iter(names.to_lowercase().nfd().filter(|&it| !is_combining_mark(it)));
     let words = letters.split([' ', '-', '.']).filter(|word| !word.is_empty());
@@ -43,7 +48,7 @@ pub(super) fn parse_given_names(text: &str) -> Option<Vec<String>> {
     let is_given_name = |word: &String| GIVEN_NAMES.contains(&**word);
     let is_person = match &words[..] {
         [] => false,
-        [_, last] if is_patronymic(last) => true,
+        [_, _] if is_patronymic(&names.trim_end().to_lowercase()) => true,
         [first, rest @ ..] => {
             is_given_name(first) && rest.iter().all(|word| is_given_name(word) || is_initial(word))
         }
@@ -56,19 +61,19 @@ pub(super) fn is_family_name(value: &str, line: &str) -> bool {
     let code = value.to_ascii_uppercase();
     let is_label = |word: &str| ["BIC", "SWIFT"].iter().any(|it| it.eq_ignore_ascii_case(word));
     classify_identifier(&code) == Some(Scheme::Bic)
-        && (FAMILY_NAMES.contains(&*code)
-            || has_one_given_name(&code, &line.replacen(value, "", 1)))
+        && (FAMILY_NAMES.contains(&*code) || has_one_given_name(value, line))
         && !is_institution(line)
         && !line.split(|character: char| !character.is_alphanumeric()).any(is_label)
 }
 
-/// Whether `rest`, the line without the possible BIC `code`, is a given name and not the name of that
-/// bank. A bank may be named after a person, as `Raymond James` and `Saman` are.
-fn has_one_given_name(code: &str, rest: &str) -> bool {
-    let Some(names) = parse_given_names(rest.trim_start_matches(|it: char| !it.is_alphabetic()))
-    else {
-        return false;
-    };
+/// Whether `line` is the possible BIC `value` with a given name, and not with the name of that bank. A
+/// bank may be named after a person, as `Raymond James` and `Saman` are.
+fn has_one_given_name(value: &str, line: &str) -> bool {
+    let name = remove_remark(line.trim_start_matches(|it: char| !it.is_alphabetic())).trim_end();
+    let rest = (name.strip_prefix(value).map(|rest| rest.trim_start_matches(',')))
+        .or(name.strip_suffix(value));
+    let Some(names) = rest.and_then(parse_given_names) else { return false };
+    let code = value.to_ascii_uppercase();
     let has_vowel = |part: &str| part.contains(['A', 'E', 'I', 'O', 'U', 'Y']);
     // Most BICs start with the initial of their bank, or have a location code such as `MM` or `TH`.
     let resembles_bic = code.contains(char::is_numeric)

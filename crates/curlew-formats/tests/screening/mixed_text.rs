@@ -275,9 +275,15 @@ fn rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
 
 #[test]
 fn bic_covers_its_branches_beside_a_bank_or_city_that_is_a_given_name() {
-    for line in
-        ["SKUAAEAD, Sofia", "SKUAAEAD, Saman", "SKUAAEAD, Raymond James", "Vladimir SKUAAEAD"]
-    {
+    for line in [
+        "SKUAAEAD, Sofia",
+        "SKUAAEAD, Saman",
+        "SKUAAEAD, Raymond James",
+        "Vladimir SKUAAEAD",
+        "Ivan (SKUAAEAD)",
+        "SKUAAEAD - Ivan",
+        "Ivan (owner), SKUAAEAD",
+    ] {
         assert_matches(&read_list(line).unwrap(), "SKUAAEADKST", "");
     }
     assert_matches(
@@ -359,7 +365,8 @@ fn listed_person_matches_no_company_with_that_family_name() {
 #[test]
 fn plain_list_loads_a_name_of_one_word_before_any_place_or_remark() {
     let remarks = "Bandar Abbas|Jebel Ali|Santa Cruz|Juan Rosa Street|Sofia|Ras Al Khaimah|Cayman Brac|\
-        Asset Freeze|Набережные Челны|U.K.";
+        Asset Freeze|Mali|International City|Stein, Germany|José C. Paz|Набережные Челны|U.K.|\
+        Berg bei Neumarkt in der Oberpfalz";
     for remark in remarks.split('|') {
         for name in ["Exampleflot", "Martinez"] {
             let list = read_list(&format!("{name}, {remark}")).unwrap();
