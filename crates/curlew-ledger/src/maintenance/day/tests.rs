@@ -291,3 +291,20 @@ fn joiner_starts_after_a_date_whose_sums_could_wrap_with_it() {
         .for_each(|state| state.payment_count = get_payment_limit(MEMBER_COUNT));
     assert_eq!(select(&days), PAYMENT.settlement_date.0 + 1);
 }
+
+/// Release 0.1.0 closed a date with the checkpoint that folded its last payments, so the previous totals lack them.
+#[test]
+fn lost_payment_of_a_closed_date_is_written_off_and_marks_nothing() {
+    let mut days = Days::default();
+    let lost = curlew_messages::maintenance::LostTransaction {
+        position: 1,
+        member: MEMBER,
+        terms: PAYMENT,
+    };
+    assert!(days.check_write_off(&lost, true).is_err());
+    days.calendar.cut_off_date = Some(PAYMENT.settlement_date);
+    assert!(days.check_write_off(&lost, false).is_err());
+    assert_eq!(days.check_write_off(&lost, true), Ok(()));
+    days.write_off(&lost);
+    assert!(days.written_off.payments.is_empty());
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::IndexSet;
 use curlew_messages::maintenance::LostTransaction;
-use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::day::{Group, Phase};
 use curlew_rules::{MemberId, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,7 @@ impl Days {
     pub(in crate::maintenance) fn check_write_off(
         &self,
         transaction: &LostTransaction,
+        has_revised_rules: bool,
     ) -> Result<(), String> {
         let &LostTransaction { position, member, terms } = transaction;
         let matches = match self.find_pending(position) {
@@ -59,6 +60,7 @@ impl Days {
             }
             None => {
                 terms.kind != TransactionKind::Payment
+                    || has_revised_rules && self.is_closed(terms.settlement_date)
                     || (self.groups.get(&Group::new(member, terms)))
                         .is_some_and(|state| state.count_payments(position + 1) > 0)
             }
@@ -73,7 +75,7 @@ impl Days {
         let &LostTransaction { position, member, terms } = transaction;
         let group = Group::new(member, terms);
         let TransactionKind::Statement { revision, part } = terms.kind else {
-            self.written_off.payments.insert(group);
+            self.written_off.payments.extend((!self.is_closed(group.date)).then_some(group));
             if let Some((batch, index)) = self.find_pending(position) {
                 self.batches
                     .entry(batch)
@@ -102,6 +104,11 @@ impl Days {
             }
         }
         self.closings.remove_balances();
+    }
+
+    /// Whether `date` has its final verdicts, after which the ledger knows none of its groups.
+    fn is_closed(&self, date: SettlementDate) -> bool {
+        self.calendar.get_phase(date) == Some(&Phase::Closed) && !self.progress.contains_key(&date)
     }
 
     /// Returns the batch and the index of `position`, unless it is settled.

@@ -94,7 +94,7 @@ impl WriteOffs {
                     "position {position} is not lost: it may still have 4 holders, or no checkpoint needs it"
                 ));
             }
-            days.check_write_off(transaction)?;
+            days.check_write_off(transaction, context.network.has_revised_rules())?;
             settled.extend(is_settled.then_some(position));
         }
         transactions.iter().for_each(|transaction| days.write_off(transaction));
