@@ -13,6 +13,7 @@ mod ledger_listing;
 mod membership;
 mod payment_file;
 mod reaudit;
+mod reaudit_marks;
 mod refusals;
 mod submit;
 

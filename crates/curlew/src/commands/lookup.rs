@@ -17,8 +17,9 @@ use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
+use crate::reaudit_marks::report_marks;
 
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 11] = [
     "member",
     "payment_id",
     "status",
@@ -28,7 +29,11 @@ const COLUMNS: [&str; 9] = [
     "sanctions",
     "counterparty_limit_reaudit",
     "sanctions_reaudit",
+    "counterparty_limit_reaudit_marks",
+    "sanctions_reaudit_marks",
 ];
+/// Only JSON has the columns from this index on.
+const FIRST_JSON_COLUMN: usize = 9;
 const CHUNK_ID_COUNT: usize = 1024;
 
 #[derive(Args)]
@@ -69,8 +74,9 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
     let requests =
         chunks.map_ok(|keys| send_by_member(&gateways, keys, |key| &key.0, look_up_keys));
     let mut results = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
+    let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
     let (mut rows, filter) = (
-        RowWriter::open_stdout(format, &COLUMNS)?,
+        RowWriter::open_stdout(format, &COLUMNS[..column_count])?,
         ListingFilter { omits_passes: failed, ..Default::default() },
     );
     let (mut is_incomplete, mut first_failure, mut failure_count) = (false, None, 0u64);
@@ -91,7 +97,9 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
             }
             let position = state.and_then(PaymentState::get_position);
             let verdicts = position.and(state).map(PaymentState::get_verdicts);
-            rows.write_row(&[
+            let [limit_marks, sanctions_marks] =
+                report_marks(format, position.unwrap_or_default(), reaudits);
+            let cells = [
                 member.as_str().into(),
                 payment_id.trim().into(),
                 state.map_or(Cell::Text("unknown"), |state| state.get_status().into()),
@@ -101,7 +109,10 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
                 verdicts.map(|it| it.sanctions).into(),
                 reaudits.counterparty_limit.map(|latest| latest.verdict).into(),
                 reaudits.sanctions.map(|latest| latest.verdict).into(),
-            ])?;
+                limit_marks.into(),
+                sanctions_marks.into(),
+            ];
+            rows.write_row(&cells[..column_count])?;
         }
     }
     rows.finish()?;

@@ -18,9 +18,10 @@ use self::listing::{Listing, PENDING_DELAY, PageSource};
 use super::arguments::{Source, TargetArguments};
 use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
-use crate::output::{Format, RowWriter};
+use crate::output::{Cell, Format, RowWriter};
+use crate::reaudit_marks::report_marks;
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 15] = [
     "position",
     "member",
     "well_formed",
@@ -34,6 +35,8 @@ const COLUMNS: [&str; 13] = [
     "policy_version",
     "counterparty_limit_reaudit_version",
     "sanctions_reaudit_version",
+    "counterparty_limit_reaudit_marks",
+    "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 10;
@@ -83,37 +86,56 @@ impl FilterArguments {
 
 struct TransactionWriter {
     rows: RowWriter,
+    format: Format,
     column_count: usize,
 }
 
 impl TransactionWriter {
     fn open_stdout(format: Format) -> std::io::Result<Self> {
         let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
-        Ok(Self { rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?, column_count })
+        Ok(Self {
+            rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?,
+            format,
+            column_count,
+        })
     }
 
     fn write_transaction(&mut self, transaction: &Transaction) -> std::io::Result<()> {
-        let LatestReaudits { counterparty_limit, sanctions, .. } = transaction.reaudits;
-        let date = transaction.settlement_date.map(|date| date.to_string());
-        let currency = transaction.currency.map(|currency| currency.to_string());
-        let time = transaction.time.map(|time| time.to_string());
-        let cells = [
-            transaction.position.into(),
-            transaction.member.as_str().into(),
-            transaction.verdicts.well_formed.into(),
-            transaction.verdicts.counterparty_limit.into(),
-            transaction.verdicts.sanctions.into(),
-            counterparty_limit.map(|latest| latest.verdict).into(),
-            sanctions.map(|latest| latest.verdict).into(),
-            date.as_deref().into(),
-            currency.as_deref().into(),
-            time.as_deref().into(),
-            transaction.policy_version.into(),
-            counterparty_limit.map(|latest| latest.policy_version).into(),
-            sanctions.map(|latest| latest.policy_version).into(),
-        ];
-        self.rows.write_row(&cells[..self.column_count])
+        format_row(self.format, transaction, |cells| {
+            self.rows.write_row(&cells[..self.column_count])
+        })
     }
+}
+
+/// Passes the cells of `transaction`, one for each of [`COLUMNS`], to `write`.
+fn format_row<T>(
+    format: Format,
+    transaction: &Transaction,
+    write: impl FnOnce([Cell<'_>; COLUMNS.len()]) -> T,
+) -> T {
+    let LatestReaudits { counterparty_limit, sanctions, .. } = transaction.reaudits;
+    let [limit_marks, sanctions_marks] =
+        report_marks(format, transaction.position, transaction.reaudits);
+    let date = transaction.settlement_date.map(|date| date.to_string());
+    let currency = transaction.currency.map(|currency| currency.to_string());
+    let time = transaction.time.map(|time| time.to_string());
+    write([
+        transaction.position.into(),
+        transaction.member.as_str().into(),
+        transaction.verdicts.well_formed.into(),
+        transaction.verdicts.counterparty_limit.into(),
+        transaction.verdicts.sanctions.into(),
+        counterparty_limit.map(|latest| latest.verdict).into(),
+        sanctions.map(|latest| latest.verdict).into(),
+        date.as_deref().into(),
+        currency.as_deref().into(),
+        time.as_deref().into(),
+        transaction.policy_version.into(),
+        counterparty_limit.map(|latest| latest.policy_version).into(),
+        sanctions.map(|latest| latest.policy_version).into(),
+        limit_marks.into(),
+        sanctions_marks.into(),
+    ])
 }
 
 pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow::Result<()> {
@@ -238,10 +260,31 @@ impl OrderBuffer {
 
 #[cfg(test)]
 mod tests {
-    use curlew_client::api::ListedTransaction;
+    use curlew_client::api::{LatestReaudit, ListedTransaction, Verdict};
     use curlew_rules::{MemberId, Outcome};
 
     use super::*;
+
+    #[test]
+    fn row_has_the_marks_of_a_reaudit_that_failed_without_an_evaluation() {
+        let mut listed = ListedTransaction::new(1, MemberId(0), 1, Some(Outcome::PASS));
+        listed.reaudits.sanctions = Some(LatestReaudit {
+            policy_version: 2,
+            verdict: Verdict::Fail,
+            unverified: false,
+            unauthenticated: true,
+        });
+        let mut output = Vec::new();
+        let mut rows = RowWriter::new(&mut output, Format::Json, &COLUMNS).unwrap();
+        format_row(Format::Json, &listed.to_transaction("m01".into()), |cells| {
+            rows.write_row(&cells)
+        })
+        .unwrap();
+        rows.finish().unwrap();
+        let [row]: [serde_json::Value; 1] = serde_json::from_slice(&output).unwrap();
+        assert_eq!(row["sanctions_reaudit_marks"], "unauthenticated");
+        assert!(row["counterparty_limit_reaudit_marks"].is_null());
+    }
 
     #[test]
     fn stream_of_failures_resolves_a_pending_row_that_passes() {

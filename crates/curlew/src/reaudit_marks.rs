@@ -1,0 +1,32 @@
+//! The marks of re-audit verdicts in the rows of `verdicts` and `lookup`.
+
+use curlew_client::api::{LatestReaudit, LatestReaudits};
+
+use crate::output::Format;
+
+fn format_marks(latest: Option<LatestReaudit>) -> Option<&'static str> {
+    match latest.map(|it| (it.unverified, it.unauthenticated))? {
+        (false, false) => None,
+        (true, false) => Some("unverified"),
+        (false, true) => Some("unauthenticated"),
+        (true, true) => Some("unverified unauthenticated"),
+    }
+}
+
+/// Returns the marks of the limit's and the sanctions' re-audit of `position`. Only JSON has their columns, so
+/// for another `format` it prints them on stderr.
+pub fn report_marks(
+    format: Format,
+    position: u64,
+    reaudits: LatestReaudits,
+) -> [Option<&'static str>; 2] {
+    [("counterparty_limit", reaudits.counterparty_limit), ("sanctions", reaudits.sanctions)].map(
+        |(rule, latest)| {
+            let marks = format_marks(latest)?;
+            if format != Format::Json {
+                print_notice!("warning: {rule}_reaudit of position {position} is marked: {marks}");
+            }
+            Some(marks)
+        },
+    )
+}
