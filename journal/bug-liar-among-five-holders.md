@@ -32,15 +32,34 @@ row is still waiting after 30 s. They now assert that nothing has moved at the f
 
 **Cost.** Up to 21 further jobs for one row, at most 7 between other attempts. The row then counts as moved from few holders.
 
-## Open: liars with the member's keys
+## Liars with the member's keys
 
-See `known_issue_member_and_liar_among_five_holders_stop_no_close`. A model that wrote none of the first fix tried to refute its argument, and could not.
+**Cause.** Seats 1 to 3 lie on two cubics with valid tags, seat 4 on `f` and seat 5 on `g`. The stored state is the same whichever of the two lies, so the row cannot
+move, and every checkpoint waited for it. Two liars do the same among 7 holders, without any outage.
 
-- Seats 1 to 3 lie on two cubics with valid tags, seat 4 on `f` and seat 5 on `g`. The stored state is the same whichever of the two lies, and the limit can lie
-  between the two amounts. Any close therefore gives a wrong or an unevaluated verdict in one of two worlds with one liar and 4 honest holders. The documents promise
-  correct totals and no write-off there, and do not promise progress.
-- Comparing the record with the flow does not help, since the member has both keys. Opening the shares' hashes would reconstruct the payment.
-- The same parties need no forgery to stop closes. The member skips a seat and the liar discards its share, so the 2 outages leave 3 shares.
+| attempt | result |
+| --- | --- |
+| Move the row as `unverified`. | The day closes, but one liar can then change the record. Reverted. |
+| Skip the position, and rely on the group's tag. | Not built: a group of one payment then sums to zero, which has a valid tag, and a member can choose keys that do the same for more. |
+| Write the payment off. | Not built: it has 4 honest holders, and that would cancel every member's `daily_conservation`. |
 
-**Attempt.** I moved a row with two valid values as `unverified`. The day then closes, and `member_and_liar_among_five_holders_change_nothing_whichever_holder_is_omitted`
-fails. That trades a bound on safety for availability, so I reverted it. The cost is that all closes wait until a holder returns or the firms declare the liar lost.
+**Fix.** Two valid values prove that the member's keys are out, so only that member needs to lose its verdicts. New holders report the conflict. If the row has not moved at the
+deadline of a checkpoint's repair, the ledger names it as disputed at the start of each attempt. Its holders then fold a public flow without an amount, with a wrong tag and the mark `unverified`.
+The shares stay where they are.
+
+**Tests.** `member_and_liar_among_five_holders_stop_no_close` was the expected failure. It and `member_and_two_liars_among_six_or_seven_holders_stop_no_close` also check that
+an honest member's breach shows unmarked within 45 s; 19 simulated runs took 7 to 41 s. No `byzantine` behaviour shares a member's keys, so I did not run it on processes.
+
+**Cost.** The receiver's totals lack the payment even if a holder returns after the 30 s, so a statement that includes it fails with a mark. The row itself still waits, and with it
+its re-audit and the end of a campaign. One event variant and two fields of the ledger's state are new.
+
+## No fix: one liar among 4 running holders
+
+See `known_issue_liar_among_four_running_holders_delays_no_daily_verdict`. Four of the row's 7 holders are then faulty. The promise of 60 s needs 4 honest ones, and release 0.2.0 documents the 10 minutes.
+
+- The honest nodes that run have 3 shares, which are independent of the amount. Two executions with amounts on both sides of the limit look the same to them, so the sender gets no correct verdict
+  until a holder returns. Nor does any `daily_conservation` of that currency and date, since any member can be the receiver.
+- Only a marked verdict can come sooner, and it is final for the day. The sender is honest here, so leaving the payment out would show its receiver. Moving the row after 30 s lets the liar destroy it
+  in any short outage of 3 firms. I tried that: a marked verdict comes within 60 s, and `holder_that_returns_within_ten_minutes_gives_an_unmarked_verdict_despite_a_liar_among_four` fails. I reverted it.
+- Other senders' intraday verdicts could come from a checkpoint that is not stored. With 3 of 12 firms down, one lying auditor is the fourth holder of 1.4% of the payments, so every sender
+  with a few hundred recent payments is affected itself. The liar can also stay silent, which is an outage of 4 holders. I did not build it.

@@ -71,7 +71,10 @@ fn create_task(job: Job, event: &MaintenanceEvent, open_positions: &[u64]) -> Op
             Some(Box::pin(reshare::run_job(job, (**start).clone())))
         }
         MaintenanceEvent::Checkpoint(_, CheckpointEvent::Started(start)) => {
-            Some(Box::pin(checkpoint::run_job(job, (**start).clone())))
+            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), Vec::new())))
+        }
+        MaintenanceEvent::Checkpoint(_, CheckpointEvent::StartedWithDisputes(start, disputed)) => {
+            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), disputed.iter().collect())))
         }
         MaintenanceEvent::Reaudit(_, ReauditEvent::Started(start)) => {
             Some(Box::pin(reaudit::run_job(job, (**start).clone(), JobOptions::default())))

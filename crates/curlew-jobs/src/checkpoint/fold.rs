@@ -29,12 +29,25 @@ pub(super) fn derive_challenges(layout: &Layout<'_>, beacon: Digest) -> Vec<Exte
     challenge.powers().skip(1).take(layout.element_count()).collect()
 }
 
+/// Returns `row` with a public flow that has no amount and a wrong tag. Its group then fails as
+/// unauthenticated, and is unverified even if the member's other tags cancel that error.
+fn create_disputed_row(mut row: Row) -> Row {
+    row.flow.fill(Extension::ZERO);
+    if let Some(authenticator) = row.flow.last_mut() {
+        authenticator.imaginary = Element::ONE;
+    }
+    row.info.is_unverified = true;
+    row
+}
+
 pub(super) struct Accumulator<'a> {
     pub(super) vault: &'a dyn Vault,
     pub(super) pacer: Pacer<'a>,
     pub(super) start: &'a Start,
     pub(super) layout: &'a Layout<'a>,
     pub(super) quorums: &'a Quorums,
+    /// The positions whose flows are replaced by [`create_disputed_row`], in ascending order.
+    pub(super) disputed: &'a [u64],
 }
 
 impl Accumulator<'_> {
@@ -93,15 +106,23 @@ impl Accumulator<'_> {
     ) -> io::Result<MissingHolders> {
         let inputs = &self.start.inputs;
         let skipped = Vec::from_iter(inputs.skipped.iter());
+        let find_holders = |info: &RowInfo| {
+            let mut holders = self.quorums.find_holders(info);
+            holders.is_public = self.disputed.binary_search(&info.position).is_ok();
+            holders
+        };
         let mut scan = |range, is_short: &mut bool| {
             let mut select = |info: &RowInfo| {
-                let holders = self.quorums.find_holders(info);
+                let holders = find_holders(info);
                 let is_input = info.outcome != Outcome::IllFormed
                     && skipped.binary_search(&info.position).is_err();
                 *is_short |= is_input && !holders.can_avoid_any_pair();
                 is_input && holders.can_avoid_any_pair() && is_needed(&holders, info.position)
             };
-            let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
+            let mut visit_row = |row: Row| {
+                let holders = find_holders(&row.info);
+                visit(&holders, &if holders.is_public { create_disputed_row(row) } else { row });
+            };
             self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)
         };
         let mut missing_holders = MissingHolders::default();

@@ -55,8 +55,9 @@ pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
     vec![commit, Change::Erase(old_totals), Change::DropFlows(completion.kept_flow_start)]
 }
 
-/// Takes part in one attempt, as a participant and, if drawn, as a committee member.
-pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
+/// Takes part in one attempt, as a participant and, if drawn, as a committee member. The `disputed`
+/// positions ascend.
+pub(crate) async fn run_job(job: Job, start: Start, disputed: Vec<u64>) -> io::Result<()> {
     let post = |post| job.post(PostBody::Checkpoint(post));
     let layout = &Layout::new(&start);
     // Unlike other jobs, a checkpoint cannot be divided to fit a fixed budget.
@@ -75,7 +76,8 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let start = &start;
     let quorums = &Quorums::new(&job.network, job.auditor, participants, &start.losses);
     let pacer = Pacer::new(&job, start.scan_duration_ms);
-    let accumulator = Accumulator { vault: &*job.vault, pacer, start, layout, quorums };
+    let accumulator =
+        Accumulator { vault: &*job.vault, pacer, start, layout, quorums, disputed: &disputed };
     let member = committee.find_seat(job.auditor).map(|seat| Member {
         job: &job,
         pacer,

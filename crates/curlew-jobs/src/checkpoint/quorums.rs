@@ -3,7 +3,7 @@
 //! two firms lie, one run is therefore right.
 
 use curlew_crypto::sharing::get_quorum_weights;
-use curlew_crypto::{COMMITTEE_SIZE, Element, Extension};
+use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, THRESHOLD};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Losses;
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
@@ -24,13 +24,16 @@ pub(super) struct Holders {
     firm_indices: [usize; COMMITTEE_SIZE],
     /// The seat index of this auditor, if it is among them.
     own_index: Option<usize>,
+    /// Whether every holder has the row's value itself. A run takes it from its first holder.
+    pub(super) is_public: bool,
 }
 
 impl Holders {
     /// Whether every pair of firms leaves a quorum. Otherwise a firm would be in every run, and
-    /// could cancel any error there.
+    /// could cancel any error there. A public value needs only the holders that its claims need.
     pub(super) fn can_avoid_any_pair(&self) -> bool {
-        self.seats.count_ones() as usize >= ACCEPTANCE_QUORUM
+        self.seats.count_ones() as usize
+            >= if self.is_public { THRESHOLD } else { ACCEPTANCE_QUORUM }
     }
 
     pub(super) fn has_own_seat(&self) -> bool {
@@ -114,7 +117,7 @@ impl Quorums {
             firm_indices[seat.index()] = participant.firm_index;
         }
         let own_index = (own_seats != 0).then_some(own_seats.trailing_zeros() as usize);
-        Holders { seats, firm_indices, own_index }
+        Holders { seats, firm_indices, own_index, is_public: false }
     }
 
     /// Returns the weight of this auditor's share of a row in `run`.
@@ -122,8 +125,11 @@ impl Quorums {
         let [first, second] = self.runs[run];
         let avoided = (holders.firm_indices.iter().enumerate())
             .map(|(index, &firm)| usize::from((firm == first) | (firm == second)) << index);
-        let weights = get_quorum_weights(holders.seats & !avoided.sum::<usize>());
-        holders.own_index.map_or(Element::ZERO, |index| weights[index])
+        let seats = holders.seats & !avoided.sum::<usize>();
+        holders.own_index.map_or(Element::ZERO, |index| match holders.is_public {
+            true => (seats.trailing_zeros() as usize == index).into(),
+            false => get_quorum_weights(seats)[index],
+        })
     }
 
     /// Returns the corrections that are not zero for the seat `own_index` among the holders `seats`.
@@ -179,6 +185,12 @@ impl<'a> RunSums<'a> {
         let Some(own_index) = holders.own_index else { return };
         let firm_count = self.quorums.firms.len();
         let sums = Extension::from_words_mut(&mut self.words);
+        if holders.is_public {
+            for (run, [first, second]) in self.quorums.runs.iter().enumerate() {
+                sums[first * firm_count + second] += share * self.quorums.get_weight(holders, run);
+            }
+            return;
+        }
         sums[firm_count * firm_count] += share * get_quorum_weights(holders.seats)[own_index];
         for correction in &self.corrections[holders.seats][own_index] {
             let [row, column] = correction.seat_indices.map(|index| holders.firm_indices[index]);

@@ -121,18 +121,14 @@ pub(super) async fn check_tags(
         let (row_matches, candidate_matches) = matches.split_at(lane.row_vector_count);
         let has_conflict = (candidate_matches.iter().zip(Extension::from_words(differences)))
             .any(|(&is_valid, &difference)| is_valid && difference != Extension::ZERO);
-        let positions = match (row_matches.contains(&false), has_conflict) {
-            (true, _) => &mut failed,
-            // One liar can get honest holders omitted by reporting them as unreachable.
-            (false, true) if assignment.has_omitted_fifth_holder(&tagged.old_info) => &mut failed,
-            // A search omits honest holders too, without any evidence against them.
-            (false, true) if assignment.plan.repair_mode == RepairMode::CheckOmittedHolder => {
-                &mut failed
-            }
-            (false, true) => &mut conflicting,
-            (false, false) => &mut passed,
-        };
-        positions.push(tagged.row.info.position);
+        let (position, is_valid) = (tagged.row.info.position, !row_matches.contains(&false));
+        // One liar can get honest holders omitted by reporting them as unreachable, and a search omits
+        // them without any evidence. A conflict then keeps the row where it is.
+        let may_mark = !assignment.has_omitted_fifth_holder(&tagged.old_info)
+            && assignment.plan.repair_mode != RepairMode::CheckOmittedHolder;
+        passed.extend((is_valid && !has_conflict).then_some(position));
+        failed.extend((!is_valid || has_conflict && !may_mark).then_some(position));
+        conflicting.extend((is_valid && has_conflict).then_some(position));
     }
     let [passed, failed, conflicting] =
         [passed, failed, conflicting].map(|positions| PositionSet::from_ascending(&positions));

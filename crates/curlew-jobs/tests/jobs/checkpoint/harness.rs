@@ -316,7 +316,11 @@ impl Harness {
         for event in block.result.list_maintenance_events() {
             let attempts = &mut *self.attempts.borrow_mut();
             match event {
-                MaintenanceEvent::Checkpoint(job, CheckpointEvent::Started(start)) => {
+                MaintenanceEvent::Checkpoint(
+                    job,
+                    CheckpointEvent::Started(start)
+                    | CheckpointEvent::StartedWithDisputes(start, _),
+                ) => {
                     let slot_count = 1
                         + start.plan.payments.len()
                         + start.plan.statements.len()

@@ -16,6 +16,7 @@ use super::exclusion::{record_failure_reports, record_faulty_auditors, select_au
 use crate::maintenance::Context;
 use crate::maintenance::driver::{JobHeader, JobProtocol, Transition};
 use crate::maintenance::faults::{CommitteeKind, Conflict, Role};
+use crate::maintenance::reshare::Resharing;
 use crate::maintenance::round::{MAX_LYING_FIRM_COUNT, Round, count_firms};
 
 /// How long the rest of a committee has to post after the first abort or the sixth vote.
@@ -230,6 +231,7 @@ impl Attempt {
         index: u32,
         first_failure_index: u64,
         start: Start,
+        resharing: &Resharing,
     ) -> (Self, MaintenanceEvent) {
         let receive_timeout_ms = start.receive_timeout_ms;
         let round = Round::open_for_all(context, job, &start.losses);
@@ -248,7 +250,12 @@ impl Attempt {
             failures: BTreeMap::new(),
             decided_ms: None,
         };
-        (attempt, MaintenanceEvent::Checkpoint(job, CheckpointEvent::Started(Box::new(start))))
+        let disputed = resharing.list_disputed_positions(start.inputs.flows.clone());
+        let event = match disputed.is_empty() {
+            true => CheckpointEvent::Started(Box::new(start)),
+            false => CheckpointEvent::StartedWithDisputes(Box::new(start), disputed),
+        };
+        (attempt, MaintenanceEvent::Checkpoint(job, event))
     }
 
     /// Whether a committee member has aborted because of an unresponsive or late one.

@@ -283,6 +283,7 @@ impl Checkpoints {
                 task.retry.attempt_count,
                 self.first_failure_index,
                 start,
+                resharing,
             );
             self.attempts.add_job(context, job, attempt);
         }

@@ -48,6 +48,8 @@ pub(super) struct Attempt {
     /// The posts [`ResharePost::OldSharesReceived`].
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     share_receipts: BTreeMap<AuditorId, PositionSet>,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    is_checkpoint_request: bool,
 }
 
 pub(super) struct Environment<'a> {
@@ -56,6 +58,8 @@ pub(super) struct Environment<'a> {
     pub(super) corrupt: Vec<AuditorId>,
     /// Whether some rows may have only 6 acknowledgements.
     pub(super) has_unacknowledged_seats: bool,
+    /// The rows that a checkpoint's request does not move.
+    pub(super) disputed: &'a PositionSet,
 }
 
 impl JobProtocol for Attempt {
@@ -111,7 +115,7 @@ impl JobProtocol for Attempt {
         &mut self,
         context: &mut Context<'_>,
         job: &JobHeader,
-        Environment { suspects, corrupt, has_unacknowledged_seats }: &mut Environment<'_>,
+        Environment { suspects, corrupt, has_unacknowledged_seats, disputed }: &mut Environment<'_>,
     ) -> Option<Transition<Progress>> {
         if job.has_stale_roster(context) {
             return Some(Transition::End(Progress::default()));
@@ -128,7 +132,10 @@ impl JobProtocol for Attempt {
                 self.majority_ms += round.get_majority_ms(now);
                 let stragglers = round.list_stragglers(context);
                 suspects.record_absences(context, start_height, stragglers);
-                let claims = std::mem::take(&mut round.posts);
+                let mut claims = std::mem::take(&mut round.posts);
+                if self.is_checkpoint_request && !disputed.is_empty() {
+                    claims.values_mut().for_each(|claim| *claim = claim.subtract(disputed));
+                }
                 // Liars can keep a row at 6 holders in any case, so they need not delay that repair.
                 let bounds = ClaimBounds {
                     has_unacknowledged_seats: *has_unacknowledged_seats,
@@ -218,6 +225,7 @@ impl Attempt {
             evidence: Evidence::default(),
             assignment: Assignment::default(),
             share_receipts: BTreeMap::new(),
+            is_checkpoint_request: campaign.has_deadline(),
         };
         (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
     }
@@ -313,12 +321,16 @@ impl Attempt {
         // Waiting would not resolve a conflict, and would let a member stall every checkpoint.
         let conflicting = self.list_reported(context, tag_results, |post| &post.conflicting);
         let unchecked = self.list_reported(context, stored, |post| &post.unverified);
-        let unforced = positions.subtract(&unchecked).subtract(&conflicting);
+        let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
+        let markable = match context.network.has_revised_rules() {
+            true => conflicting.subtract(&failed_tags),
+            false => conflicting.clone(),
+        };
+        let unforced = positions.subtract(&unchecked).subtract(&markable);
         let forced = positions.subtract(&unforced).subtract(&passed);
         let rejected = tagged.subtract(&passed).subtract(&forced);
         let (positions, missing) = seats.select_held(&positions.subtract(&rejected));
         let unverified = forced.subtract(&forced.subtract(&positions));
-        let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
         let aborted = seats.select_complete(tagged).subtract(&passed).subtract(&failed_tags);
         let has_failed =
             positions.len() < self.assignment.positions.len() || self.repairs_missing_seats;
@@ -331,6 +343,8 @@ impl Attempt {
             unverified_count: unverified.len() as u64,
             failed_tag_count: failed_tags.len() as u64,
             has_missing_seats: !missing.is_empty(),
+            moved: positions.clone(),
+            conflicting: conflicting.subtract(&markable).subtract(&positions),
             ..self.summarize_job(positions.len())
         };
         let (generation, seed, excluded) =

@@ -48,6 +48,9 @@ pub(super) struct Progress {
     /// The positions that were cut off the end of the task.
     pub(super) remainder: Option<ReshareTask>,
     pub(super) moved_count: u64,
+    pub(super) moved: PositionSet,
+    /// The rows that have stayed because their shares give two values with valid tags.
+    pub(super) conflicting: PositionSet,
     pub(super) exception_count: u64,
     pub(super) stranded_count: u64,
     pub(super) unverified_count: u64,
@@ -197,6 +200,16 @@ impl Campaign {
     /// Whether a checkpoint waits for the campaign.
     pub(super) fn has_deadline(&self) -> bool {
         self.scope.deadline.is_some()
+    }
+
+    /// Whether the deadline of a checkpoint's repair has passed at `now_ms`.
+    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
+        self.scope.deadline.is_some_and(|(time_ms, _)| now_ms >= time_ms)
+    }
+
+    /// Makes every retry due at `now_ms`.
+    pub(super) fn reset_retry_delays(&mut self, now_ms: u64) {
+        self.retries.iter_mut().for_each(|task| task.retry.due_ms = now_ms);
     }
 
     /// Whether the campaign runs even while the network is congested.

@@ -8,6 +8,7 @@
 mod attempt;
 mod campaign;
 mod deferral;
+mod disputes;
 mod evidence;
 mod planning;
 mod scheduling;
@@ -31,6 +32,7 @@ use self::attempt::{Attempt, Environment};
 use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
 use self::deferral::DeferredRepair;
+use self::disputes::Disputes;
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -72,6 +74,8 @@ pub(crate) struct Resharing {
     /// Whether a loss was withdrawn since the last block without a loss campaign.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     has_withdrawn_loss: bool,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    disputes: Disputes,
 }
 
 impl Default for Resharing {
@@ -92,6 +96,7 @@ impl Default for Resharing {
             last_refresh_ms: 0,
             deferred_repairs: BTreeMap::new(),
             has_withdrawn_loss: false,
+            disputes: Disputes::default(),
         }
     }
 }
@@ -248,6 +253,7 @@ impl Resharing {
             corrupt: self.list_corrupt(),
             has_unacknowledged_seats: self.has_unacknowledged_seats(),
             suspects: &mut self.suspects,
+            disputed: &self.disputes.disputed,
         };
         let mut ended = Vec::new();
         self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
@@ -257,6 +263,7 @@ impl Resharing {
         );
         for (job, attempt, mut progress) in ended {
             attempt.record_evidence(context, &job, &mut progress, &mut self.suspects);
+            self.record_conflicting_rows(&progress);
             if progress.moved_count > 0 {
                 self.latest_non_receivers = attempt.assignment.excluded;
             }
@@ -268,6 +275,7 @@ impl Resharing {
                 campaign.record_progress(context, attempt.task, &progress);
             }
         }
+        self.dispute_overdue_rows(now_ms);
         for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
             // A stranded row still names its lost holders.
             if matches!(campaign.status.purpose, Purpose::Loss(_))

@@ -112,6 +112,9 @@ pub enum CheckpointEvent {
     Challenged,
     /// Auditors answer with [`CheckpointPost::Ready`].
     Started(Box<Start>),
+    /// [`Self::Started`], with the *disputed* positions among [`Inputs::flows`]. Their shares give two
+    /// values with valid tags, so each adds no amount, and marks its group.
+    StartedWithDisputes(Box<Start>, PositionSet),
 }
 
 /// Whether an auditor holds rows that have fewer than 6 participating holders.

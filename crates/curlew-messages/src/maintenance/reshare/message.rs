@@ -204,7 +204,7 @@ pub struct TagResults {
     /// The rows with a tag that does not match.
     pub failed: PositionSet,
     /// The rows whose tags match, but whose old shares also give a different value with matching
-    /// tags. That takes the member's keys. They move as unverified.
+    /// tags. That takes the member's keys. They move as unverified, unless they are in `failed` too.
     pub conflicting: PositionSet,
     /// The peers whose message was missing or malformed, in the first round with such a failure.
     pub unresponsive: Vec<AuditorId>,
