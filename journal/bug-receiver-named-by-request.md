@@ -30,3 +30,17 @@ records those requests; the upgrade tests check their result. A model that wrote
 
 **Cost.** In one run of each development build on a loaded machine, `curlew certificate` of a new unit took 0.2 to 0.6 s instead of 0.2 to 0.3, and an export of 600 took
 10.4 s instead of 12.6. A sparse export costs a ledger node a unit for each certificate. The cache has up to 64 MiB.
+
+## Undecided payments filled a unit
+
+**Found by** a model tester of lying nodes, with `repro_open_batches_reveal_receiver.py`.
+
+**Symptom.** While a partitioned member had 512 undecided payments, a receiver's gateway requested only the position of its own payment.
+
+**Cause.** A unit counted every payment that might still be accepted, but only those with a verdict were requested.
+
+**Fix.** Consecutive units merge until each has 256 verdicts. Counting only verdicts would shift all later units with each new one.
+
+**Test.** `undecided_payments_of_another_member_shrink_no_anonymity_set` failed before. The script exits with 0.
+
+**Cost.** A unit can have up to 766 verdicts. A refusal still shifts the later units of its range. That narrows a position only for a ledger node that knows two requests to be for the same one.

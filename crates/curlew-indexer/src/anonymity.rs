@@ -14,7 +14,7 @@ use crate::listing::read_filtered_page;
 
 /// The length of an anonymity range. The last one has up to twice as many positions.
 pub const RANGE_LENGTH: u64 = 4096;
-/// The number of payments in an anonymity set. The last one of a range has up to twice as many.
+/// The least number of verdicts in an anonymity set, unless its range has fewer.
 const SET_SIZE: usize = 256;
 
 /// Returns the part of `0..total` that has `offset`. Each has `length`, and the last also the remainder.
@@ -36,17 +36,33 @@ pub fn list_batches(index: &Index, positions: Range<u64>) -> io::Result<Vec<Batc
 
 /// Returns the anonymity set of `position`, which is the unit of every request for signatures. `batches`
 /// are those of its anonymity range. The payments of `member` hide nothing, so the set has none.
+///
+/// A payment without a verdict has no signatures to request, so it hides nothing either. It still counts
+/// for the ranks at which a set can end, so that its verdict does not shift the later sets.
 pub fn select_anonymity_set(batches: &[BatchRecord], member: MemberId, position: u64) -> Vec<u64> {
     let foreign = batches.iter().filter(|batch| batch.member != member);
     let candidates = Vec::from_iter(foreign.flat_map(|batch| {
         let may_be_accepted = |index| !batch.is_closed || batch.accepted.contains(index);
         let indices = (0..batch.size)
             .filter(move |&it| may_be_accepted(it) && !batch.statements.contains(it));
-        indices.map(|index| batch.first_position + index as u64)
+        indices
+            .map(|index| (batch.first_position + index as u64, batch.verdicts.get(index).is_some()))
     }));
-    let rank = candidates.partition_point(|&candidate| candidate < position);
-    let Range { start, end } = select_part(rank as u64, SET_SIZE as u64, candidates.len() as u64);
-    candidates[start as usize..end as usize].to_vec()
+    let count_verdicts = |part: &[(u64, bool)]| part.iter().filter(|it| it.1).count();
+    let (mut set, mut verdict_count, mut remaining_count) =
+        (Vec::new(), 0, count_verdicts(&candidates));
+    for chunk in candidates.chunks(SET_SIZE) {
+        if verdict_count.min(remaining_count) >= SET_SIZE {
+            if set.last() >= Some(&position) {
+                break;
+            }
+            (set, verdict_count) = (Vec::new(), 0);
+        }
+        set.extend(chunk.iter().map(|it| it.0));
+        verdict_count += count_verdicts(chunk);
+        remaining_count -= count_verdicts(chunk);
+    }
+    set
 }
 
 /// Lists the anonymity range of `position` and the next one, among the positions that need segments.

@@ -2,6 +2,7 @@
 
 mod activation;
 mod announcements;
+mod anonymity_sets;
 mod answer_requests;
 mod approvals;
 mod archiver_reads;
