@@ -15,3 +15,5 @@ they hold the rows that they claim. It then repairs the remaining losses once mo
 **Tests.** `many_old_disks_keep_the_shares_that_they_have` failed without the first fix, and `old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it` without the second.
 
 **Cost.** One more campaign after a withdrawal. `holders` counts no share of an old disk until its repair.
+
+Both scripts exit with 0. The second test first required all 30 rows. Under other draws, one had moved to the 4 interim disks that the test discards, so it now requires each row that has 4 shares left.

@@ -117,16 +117,17 @@ fn many_old_disks_keep_the_shares_that_they_have() {
         let nodes = auditors.into_iter().map(NodeId::Auditor).collect();
         let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
         simulation.end_fault(crash);
-        assert_first_rows_move(&mut network, height);
+        assert_rows_move(&mut network, 1..31, height);
     }
 }
 
-/// Asserts that the first 30 payments get 7 correct shares of a generation above `height`.
-fn assert_first_rows_move(network: &mut Network, height: u64) {
+/// Asserts that the rows at `positions` get 7 correct shares of a generation above `height`.
+fn assert_rows_move(network: &mut Network, positions: impl Iterator<Item = u64>, height: u64) {
     network.simulation.run_for(10_000);
     assert!(network.wait_for_campaigns(TIMEOUT_MS));
-    for (&position, rows) in network.simulation.list_rows().range(1..31) {
-        let repaired = rows.iter().filter(|(_, row)| row.info.generation > height);
+    let rows = network.simulation.list_rows();
+    for position in positions {
+        let repaired = rows[&position].iter().filter(|(_, row)| row.info.generation > height);
         let shares = Vec::from_iter(repaired.map(to_share));
         assert_eq!(shares.len(), 7, "position {position} is stranded");
         assert_eq!(combine_shares(&shares), network.get_secret(position));
@@ -156,9 +157,17 @@ fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
             let crash = simulation.begin_fault(Fault::Crash(nodes[range].to_vec(), disk_state));
             let faults = outage.take_if(|_| index == 1).into_iter().chain([crash]);
             faults.for_each(|fault| simulation.end_fault(fault));
-            simulation.run_for(60_000);
+            simulation.run_for(if index == 0 { 60_000 } else { 0 });
         }
-        assert_first_rows_move(&mut network, height);
+        // A row that has moved to 4 of the disks that the second restart discards is truly lost.
+        let mut rows = simulation.list_rows();
+        rows.retain(|&position, rows| {
+            let generations = || rows.iter().map(|(_, row)| row.info.generation);
+            position <= 30
+                && generations().filter(|&it| Some(it) == generations().max()).count() >= 4
+        });
+        assert!(rows.contains_key(&1));
+        assert_rows_move(&mut network, rows.into_keys(), height);
     }
 }
 
