@@ -107,8 +107,11 @@ impl Simulation {
             return;
         }
         let position = positions[self.scheduler.random.random_range(0..positions.len())];
-        // A gateway that has started from a segment has no blocks to name for the earlier positions.
-        let coverage = self.get_index(gateway).get_coverage().expect("the index is valid");
+        let replica = self.choose_replica(gateway).unwrap_or(NodeId::Gateway(gateway));
+        self.prefer_replica(Some(replica));
+        // A process that has started from a segment has no blocks to name for the earlier positions.
+        let coverage =
+            self.gateways[&replica].get_index().get_coverage().expect("the index is valid");
         let is_in_segment = position < coverage.get_first_position()
             && self.create_segment_certificate(position).is_some();
         if !is_in_segment && self.request_certificate(gateway, position).is_none() {

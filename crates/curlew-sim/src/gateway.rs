@@ -143,7 +143,7 @@ impl GatewayNode {
         writes.into_iter().for_each(|rows| self.store.write(rows).expect("it is in memory"));
     }
 
-    fn get_index(&self) -> Index {
+    pub fn get_index(&self) -> Index {
         Index::new(self.store.clone())
     }
 }

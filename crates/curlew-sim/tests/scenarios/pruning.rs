@@ -353,3 +353,22 @@ fn queued_blocks_that_a_segment_has_overtaken_show_no_missing_share() {
     assert_eq!(simulation.list_maintenance_events().find_map(|it| it.get_loss()), None);
     assert_clean(simulation);
 }
+
+#[test]
+fn final_check_takes_the_certificates_of_a_replica_that_started_from_a_segment_from_that() {
+    let config = Config { block_retention_ms: Some(60_000), replica_count: 2, ..Config::new(0, 7) };
+    let (replica, mut simulation) = (config.list_replicas(MEMBER)[1], start_simulation(config));
+    let get_latest_segment = |it: &Simulation| it.get_index(MEMBER).get_coverage().unwrap().latest;
+    while get_latest_segment(&simulation).is_none_or(|it| it.header.last_height <= 256) {
+        submit_payment(&mut simulation, MEMBER);
+        simulation.run_for(200);
+    }
+    let crash = simulation.begin_fault(Fault::Crash(vec![replica], DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.set_frame_filter(move |_, recipient, frame| {
+        recipient != replica || !matches!(codec::decode(frame), Ok(Message::Block(_)))
+    });
+    simulation.run_for(1000);
+    simulation.prefer_replica(Some(replica));
+    assert_clean(simulation);
+}

@@ -5,13 +5,14 @@ use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{CheckpointEvent, DailyVerdict};
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::reshare::ReshareEvent;
 use curlew_messages::maintenance::{MaintenanceEvent, Motion, TOTALS_START};
 use curlew_rules::{BalanceStatement, SettlementDate};
-use curlew_sim::{Config, DiskState, Fault};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use super::harness::*;
 use super::moved_inputs::has_checked_tags_of_totals;
-use crate::support::crash_auditors;
+use crate::support::{crash_auditors, run_until};
 
 const NEXT_GROUP: Group = Group { date: SettlementDate(DATE.0 + 1), ..GROUP };
 
@@ -204,4 +205,30 @@ fn totals_survive_a_refresh() {
         (verdict.exposure, verdict.conservation, verdict.unverified.is_set()),
         (true, Some(true), false)
     );
+}
+
+#[test]
+fn repair_for_a_checkpoint_that_lacks_a_suspect_omits_no_other_auditor_of_its_firm() {
+    let mut harness = Harness::start(Config { auditor_counts: vec![2; 7], ..create_config(0, 7) });
+    harness.pay([(GROUP, 1, DAILY_LIMIT + 1)]);
+    let simulation = &mut harness.simulation;
+    let network = simulation.network().clone();
+    let list_holders = |it: &Simulation| Vec::from_iter(it.list_rows()[&1].iter().map(|row| row.0));
+    // The refresh makes this holder a suspect, and gives its firm's seat to the other auditor.
+    let suspect = list_holders(simulation)[0];
+    simulation.set_fragment_filter(move |sender, _, _| sender != suspect);
+    simulation.approve_motion(&Motion::Refresh);
+    assert!(run_until(simulation, 60_000, |it| !list_holders(it).contains(&suspect)));
+    simulation.set_fragment_filter(|_, _, _| true);
+    simulation.set_post_filter(move |post| post.auditor != suspect);
+    let mut others = list_holders(simulation);
+    others.retain(|&id| network.get_firm(id) != network.get_firm(suspect));
+    crash_auditors(simulation, &others[..2]);
+    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    // Without the other auditor, the row has 4 holders and needs a second attempt.
+    let repairs = harness.simulation.list_maintenance_events().filter(|event| {
+        matches!(event, MaintenanceEvent::Reshare(_, ReshareEvent::Started(start))
+            if start.selector.avoided.contains(&suspect))
+    });
+    assert_eq!(repairs.count(), 1);
 }

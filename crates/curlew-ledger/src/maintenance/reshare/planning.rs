@@ -124,8 +124,15 @@ impl Planner {
         let receivers = self.select_receivers(context, task, &claims, suspects, (&links, &cover));
         // Most rows move without omitting a holder, which weakens their check.
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
+        // Before the first attempt, the evidence is against a firm's suspects only.
+        let may_exclude = |id: &AuditorId| {
+            !network.has_revised_rules()
+                || task.retry.attempt_count > 0
+                || suspects.list().contains(id)
+        };
         let is_omitted = |id: &AuditorId| {
-            strategy.excludes_auditor(network, *id) || omits_cover && cover.contains(id)
+            strategy.excludes_auditor(network, *id) && may_exclude(id)
+                || omits_cover && cover.contains(id)
         };
         claims.retain(|id, _| !self.evicted.contains(id));
         let excluded_holders: Vec<_> = (claims
