@@ -29,3 +29,15 @@ needs `as_of` for a new attempt. A placeholder pauses its process's other submis
 
 A model tester of this fix found that a key rotation hid the refusal of a payment whose id other content had used since. It is now looked up under every key;
 `refusal_outlasts_other_content_and_a_key_rotation` failed without that. The tester also showed that a 422 for a currency is not recorded. It is a validation error and no refusal.
+
+## An early statement without `as_of`
+
+A model tester showed that a delayed copy of such a request was accepted after its refusal. It could also replace a later statement of a client that had waited for every result.
+
+A placeholder now records the keyed tag of the refused balances. After the totals are fixed, a request with them gets 503 if its connection precedes the latest refusal, and stays refused if it would replace
+a revision. `refusal_of_an_early_statement_without_as_of_is_final` and `early_statement_on_a_later_connection_is_admitted_unless_it_would_replace_a_revision` failed before the fix.
+`refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final` expected the copy to be accepted, and now expects its rejection. The first refusal costs a ledger position.
+
+A copy that a TLS-terminating proxy sends on a new connection still becomes the *first* revision. It equals the resubmission that release 0.2.0 prescribes. Refusing both would fail the day of
+every program that follows those documents, while accepting both files the member's own only balances. So `"final": false` stays. See
+`known_issue_early_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_refused`.

@@ -16,7 +16,6 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 
 | cause and attempts | test |
 | --- | --- |
-| [conflict queues part](bug-conflict-queues-part.md) | `known_issue_array_is_queued_atomically_although_an_owner_dies_between_its_phases` |
 | [one-word list entries](bug-one-word-list-entries.md) | `known_issue_plain_list_loads_a_name_of_one_word_before_a_city_of_two_words` |
 | [unknown sign column](bug-unknown-sign-column.md) | `known_issue_code_of_one_letter_under_an_unknown_title_is_ignored`, `known_issue_unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow` |
 
@@ -26,7 +25,6 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 | --- | --- | --- | --- |
 | A converted message was accepted on both sides of the upgrade. | A3, I11 | The CSV has only the new id, and its reader derives no former one. | `known_issue_converted_payment_with_an_escaped_id_keeps_its_position` |
 | Changing broken links stopped checkpoints. | D3, R4 | From reading: frames that are sent between a break and its detection are lost, and no tunnel sends them again. | `known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change` |
-| A refused early statement was accepted from a copy. | B2 | [The refusal is not recorded](bug-refusal-without-attempt.md). | `known_issue_refusal_of_an_early_statement_without_as_of_is_final` |
 
 The tester changed 5 of 45 links every 5 s, on processes. In the simulator that delays a checkpoint by only 24 to 40 s with seeds 0 to 2, so the test changes them every 2 s,
 which gives 85 s or more. Unchanged links give 16 s at most. The test does not check the evictions that the tester saw.

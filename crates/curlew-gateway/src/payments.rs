@@ -47,7 +47,7 @@ pub(crate) struct Payments {
     pub(crate) calendar: Calendar,
     /// Payments of other processes whose verdicts a client waits for, by position.
     pub(crate) watched: HashMap<u64, Tag>,
-    /// By statement, the latest time at which the member may have repeated the current revision.
+    /// By statement, the latest time at which the member may have repeated the current revision, or was refused as early.
     pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
     pub(crate) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
@@ -147,7 +147,7 @@ impl Attempt {
 /// What the admission of one payment does.
 pub(crate) struct CheckedPayment {
     state: PaymentState,
-    is_queued: bool,
+    pub(crate) is_queued: bool,
     /// Whether it starts a new attempt after a refusal of the same content.
     pub(crate) follows_refusal: bool,
 }
@@ -204,7 +204,7 @@ impl Gateway {
     }
 
     /// Returns the latest attempt with the id of `payment`. If that has other content and has freed the id,
-    /// it returns the latest barred attempt with the content of `payment` instead.
+    /// it returns the latest attempt with the content of `payment` instead.
     fn find_binding_attempt(
         &self,
         loaded: &LoadedPolicy,

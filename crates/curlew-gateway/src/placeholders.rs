@@ -3,6 +3,8 @@
 //! A placeholder commits to nothing, and no share of it is dealt. The ledger bars it, for its date or
 //! for its currency.
 
+use std::fmt::Debug;
+
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
 use curlew_messages::entry::TransactionRecord;
@@ -12,7 +14,7 @@ use curlew_rules::{
 };
 
 use crate::payments::FOREIGN_SHARD_REASON;
-use crate::{Gateway, Rejection, TaggedPayment};
+use crate::{Gateway, MAX_PENDING_COUNT, Rejection, TaggedPayment};
 
 /// The ISO 4217 code for "no currency". It has no minor units.
 const CURRENCY: Currency = Currency(*b"XXX");
@@ -42,13 +44,34 @@ impl Gateway {
     /// Has the ledger assign [`Self::next_position`], and returns the rejection of a request for statements
     /// that waits for that.
     pub(crate) fn request_position(&mut self, now_ms: u64) -> Rejection {
+        let placeholder = (!self.payments.pipeline.has_unordered_payments())
+            .then(|| self.tag_placeholder((self.nonce.0, self.next_position())));
+        self.order_placeholders(now_ms, Vec::from_iter(placeholder))
+    }
+
+    /// Queues `placeholders`, and returns the rejection of a request for statements that waits for them.
+    pub(crate) fn order_placeholders(
+        &mut self,
+        now_ms: u64,
+        placeholders: Vec<TaggedPayment>,
+    ) -> Rejection {
         if let Err(reason) = self.check_admission(now_ms) {
             return Rejection::NotReady(reason);
         } else if !self.get_writable_shards().contains(Shard::STATEMENTS) {
             return Rejection::NotReady(FOREIGN_SHARD_REASON);
-        } else if self.payments.pipeline.has_unordered_payments() {
-            return Rejection::PositionPending;
+        } else if self.pending_count() + placeholders.len() > MAX_PENDING_COUNT {
+            return Rejection::Overloaded;
         }
+        for placeholder in placeholders {
+            if self.payments.pipeline.get_content_tag(placeholder.id_tag).is_none() {
+                self.payments.pipeline.add_payment(now_ms, placeholder);
+            }
+        }
+        Rejection::PositionPending
+    }
+
+    /// Returns a placeholder in the shard of the statements. Its tags are a PRF of `name`.
+    pub(crate) fn tag_placeholder(&self, name: impl Debug) -> TaggedPayment {
         let payment = Payment {
             kind: TransactionKind::Payment,
             member: self.member,
@@ -60,13 +83,12 @@ impl Gateway {
             id_digest: None,
         };
         let tag_payment = |counter: u64| {
-            let payment_id = format!("{:?}", (self.nonce.0, self.next_position(), counter));
+            // No valid payment id has a control character.
+            let payment_id = format!("\0{name:?}\0{counter}");
             TaggedPayment::new(&self.network, &self.keys, &payment_id, payment.clone())
         };
-        let tagged = ((0..).map(tag_payment))
+        ((0..).map(tag_payment))
             .find(|it| it.get_shard() == Shard::STATEMENTS)
-            .expect("the range is unbounded");
-        self.payments.pipeline.add_payment(now_ms, tagged);
-        Rejection::PositionPending
+            .expect("the range is unbounded")
     }
 }

@@ -159,6 +159,7 @@ impl Gateway {
             info!(shard_count = shards.len(), claimant, ?failed, "the owned shards changed");
         }
         self.payments.pipeline.set_shards(shards, is_own);
+        self.replicas.handle_gained_shards(shards - previous_shards);
         self.handle_ownership_change(now_ms, claim);
         Ok(())
     }

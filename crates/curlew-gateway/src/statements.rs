@@ -22,19 +22,25 @@ struct KnownRevision {
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
 /// order. A request below `confirmed_position` may precede a repetition of the current one, and so may one
-/// up to the `claim_position` at which this process gained the shard.
+/// up to the `claim_position` at which this process gained the shard. If the statement `was_early`, such a request may
+/// be a copy of a refused one.
 fn select_revision(
     index: usize,
     known: &[KnownRevision],
     request: RequestPosition,
     confirmed_position: RequestTime,
     claim_position: u64,
+    was_early: bool,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
     // The previous owner may have had a repetition at any time of that position.
     let claim = RequestTime { position: claim_position, clock_us: u64::MAX };
-    let precedes_confirmation =
-        current.is_some() && (request.min < confirmed_position || request.min < claim);
+    let precedes_confirmation = match current {
+        Some(_) => request.min < confirmed_position || request.min < claim,
+        None => {
+            was_early && (request.min < confirmed_position || request.min.position < claim_position)
+        }
+    };
     if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
@@ -70,18 +76,30 @@ impl Gateway {
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         let (mut confirmed_groups, mut ambiguity) = (Vec::new(), None);
+        let mut unordered_refusals = Vec::new();
         let is_at_end = request.min.position == self.next_position();
         for (index, statement) in statements.iter().enumerate() {
             let known = self.compare_with_revisions(statement, request.min.position)?;
             let group = (statement.settlement_date, statement.currency);
             let confirmed_position = self.payments.confirmed_positions.get(&group).copied();
             let claim_position = self.ownership.first_statement_position;
+            // A request without `as_of` has no identity but its balances, so their refusal is recorded.
+            let refusal = (!request.is_explicit).then(|| {
+                let BalanceStatement { opening_balance, closing_balance, .. } = statement;
+                self.tag_placeholder((group.0.0, group.1.0, opening_balance, closing_balance))
+            });
+            let refusal_attempt = refusal.as_ref().map(|it| self.find_attempt(it)).transpose()?;
+            let refusal_position = refusal_attempt.and_then(|it| Some(it?.ordering?.0));
+            let filing = self.payments.calendar.get_filing(statement.settlement_date);
+            let early_position = refusal_position
+                .filter(|&it| filing.is_some_and(|filing| it < filing.first_position));
             let revision = match select_revision(
                 index,
                 &known,
                 request,
                 confirmed_position.unwrap_or_default(),
                 claim_position,
+                early_position.is_some(),
             ) {
                 Ok(revision) => revision,
                 // A client retries this rejection, so that of any other statement takes precedence.
@@ -98,16 +116,20 @@ impl Gateway {
             if is_early && request.is_explicit && is_at_end {
                 return Ok(Err(self.request_position(now_ms)));
             }
-            if known
-                .iter()
-                .rfind(|it| !it.is_refused)
-                .is_some_and(|it| it.number == revision.number)
-            {
+            unordered_refusals.extend(refusal.filter(|_| is_early && refusal_position.is_none()));
+            let current = known.iter().rfind(|it| !it.is_refused).map(|it| it.number);
+            if current == Some(revision.number) || is_early && !request.is_explicit {
                 confirmed_groups.push(group);
             }
             revisions.push(revision);
             let parts = self.tag_statement(statement, revision.number);
-            let as_of = if request.is_explicit { request.min.position } else { 0 };
+            let as_of = match request.is_explicit {
+                true => request.min.position,
+                // Balances that were early stay so if they would replace a revision.
+                false => early_position
+                    .filter(|_| current.is_some_and(|it| it < revision.number))
+                    .unwrap_or(0),
+            };
             transactions.extend(parts.map(|part| TaggedPayment { as_of, ..part }));
         }
         if let Some(rejection) = ambiguity {
@@ -116,6 +138,8 @@ impl Gateway {
                 self.request_position(now_ms);
             }
             return Ok(Err(rejection));
+        } else if !unordered_refusals.is_empty() {
+            return Ok(Err(self.order_placeholders(now_ms, unordered_refusals)));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
         if admission.is_ok() {
@@ -127,8 +151,8 @@ impl Gateway {
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
     }
 
-    /// Records that the member has repeated the current revisions of `groups` at `position`, which the
-    /// ledger does not learn.
+    /// Records that the member has repeated the current revisions of `groups` at `position`, or was refused as
+    /// early. The ledger does not learn that time.
     fn record_confirmations(
         &mut self,
         groups: Vec<(SettlementDate, Currency)>,
@@ -139,7 +163,7 @@ impl Gateway {
             let confirmed_position = confirmed_positions.entry(group).or_default();
             *confirmed_position = position.max(*confirmed_position);
         }
-        confirmed_positions.retain(|&(date, _), _| calendar.get_filing(date).is_some());
+        confirmed_positions.retain(|&(date, _), _| calendar.get_status(date) != DayStatus::Closed);
     }
 
     pub(crate) fn tag_statement(

@@ -22,7 +22,7 @@ use itertools::Itertools;
 
 use crate::coverage::RowKind;
 use crate::index::{BatchRecord, Cursor, Index, Row, Table};
-use crate::index_writer::{build_own_rows, list_barred_rows};
+use crate::index_writer::build_own_rows;
 use crate::replay::{CurrentSessions, IndexSummary};
 use crate::{Coverage, GroupRow, SessionId};
 
@@ -192,20 +192,13 @@ impl Import {
             return Ok(Vec::new());
         };
         let barred = barred.iter().flat_map(|(_, indices)| indices.iter()).collect();
-        let mut rows = Vec::from_iter(GroupRow::build_rows(
+        Ok(Vec::from_iter(GroupRow::build_rows(
             self.member,
             session,
             first_position,
             &transactions,
             barred,
-        ));
-        for (tag, row) in list_barred_rows(session, first_position, &transactions, barred) {
-            // The batch of a later attempt can settle first.
-            let is_latest =
-                self.index.get_payment(tag)?.is_none_or(|it| it.position < row.position);
-            rows.extend(is_latest.then(|| row.to_row(tag)));
-        }
-        Ok(rows)
+        )))
     }
 
     fn write_cursor(&mut self) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use curlew_api::PaymentState;
 use curlew_messages::block::{Batch, BatchTerms, CertifiedBlock, Event};
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::{Tag, TransactionRecord};
+use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::{Calendar, WallTime};
 use curlew_messages::maintenance::reaudit::Recording;
@@ -128,9 +128,7 @@ impl IndexWriter {
     ) {
         let transactions = Vec::from_iter(TaggedTransaction::list_batch(batch, records));
         let Batch { member, first_position, barred, .. } = *batch;
-        let barred_rows = list_barred_rows(session, first_position, &transactions, barred);
         let rows = build_own_rows(session, first_position, &transactions)
-            .chain(barred_rows.map(|(tag, row)| row.to_row(tag)))
             .chain(GroupRow::build_rows(member, session, first_position, &transactions, barred));
         self.unwritten_rows.extend(rows);
     }
@@ -343,29 +341,17 @@ fn create_payment_row(
     PaymentRow { content_tag, position, settlement_date: terms.settlement_date, session, sequence }
 }
 
-/// Returns the rows of the member's own `transactions` from `first_position` on, by id tag and revision.
+/// Returns the rows of the member's own `transactions` from `first_position` on, by id tag, content tag and
+/// revision. A refusal can free a payment id, and no other content overwrites the row under the content tag.
 pub(crate) fn build_own_rows(
     session: SessionId,
     first_position: u64,
     transactions: &[TaggedTransaction],
 ) -> impl Iterator<Item = Row> {
     (first_position..).zip(transactions).flat_map(move |(position, transaction)| {
-        let row = create_payment_row(session, position, transaction).to_row(transaction.id_tag);
-        std::iter::once(row).chain(RevisionRow::build_row(transaction.terms))
-    })
-}
-
-/// Returns the content tag and the row of each `barred` transaction. It frees its payment id, so it has a
-/// second row under that tag, which no other content overwrites.
-pub(crate) fn list_barred_rows(
-    session: SessionId,
-    first_position: u64,
-    transactions: &[TaggedTransaction],
-    barred: IndexSet,
-) -> impl Iterator<Item = (Tag, PaymentRow)> {
-    let indexed = transactions.iter().enumerate().filter(move |it| barred.contains(it.0));
-    indexed.map(move |(index, it)| {
-        (it.content_tag, create_payment_row(session, first_position + index as u64, it))
+        let row = create_payment_row(session, position, transaction);
+        let rows = [transaction.id_tag, transaction.content_tag].map(|tag| row.to_row(tag));
+        rows.into_iter().chain(RevisionRow::build_row(transaction.terms))
     })
 }
 

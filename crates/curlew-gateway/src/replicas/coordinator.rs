@@ -1,6 +1,6 @@
 //! Has a client's request executed by the owners of its shards.
 //!
-//! A request is admitted whole or not at all, so one with several owners takes two phases. A round
+//! A request is admitted whole or not at all, so an array of payments takes two phases. A round
 //! that meets a takeover or a failure is aborted, and the request waits for the next one.
 
 use std::collections::BTreeMap;
@@ -116,8 +116,13 @@ impl Gateway {
         };
         let round_id = self.replicas.coordinator.next_round;
         self.replicas.coordinator.next_round += 1;
-        let is_reserving =
-            participants.len() > 1 && matches!(open.request, Request::SubmitPayments(_));
+        let mut is_reserving = false;
+        if let Request::SubmitPayments(payments) = &open.request
+            && payments.len() > 1
+        {
+            self.lock_ids(open.id, payments);
+            is_reserving = true;
+        }
         for (&replica, Participant { indices, .. }) in &participants {
             let call = match &open.request {
                 Request::SubmitPayments(payments) => {
@@ -242,6 +247,9 @@ impl Gateway {
         open.is_partly_queued |= !is_reserving && participants.len() > 1;
         for replica in participants.into_keys() {
             self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
+        }
+        if !open.is_partly_queued {
+            self.unlock_ids(open.id, false);
         }
         let rejection = match denial {
             Denial::Conflict(index) => Rejection::Conflict(index),
@@ -379,12 +387,14 @@ impl Gateway {
                 (id_tag, state)
             })
             .unzip();
+        self.retain_pending_ids(open.id);
         let response = Response::Admitted(Admission { revisions, id_tags, states });
         self.client_outputs.push(ClientOutput::Response(open.id, Ok(response)));
     }
 
     fn finish_request(&mut self, open: OpenRequest, result: Result<Response, Rejection>) {
         self.replicas.coordinator.item_count -= open.request.count_items();
+        self.unlock_ids(open.id, open.is_partly_queued);
         self.client_outputs.push(ClientOutput::Response(open.id, result));
     }
 }

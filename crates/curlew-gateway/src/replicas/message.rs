@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::advices::{AdviceResult, SealedTransaction};
 use super::failover::Heartbeat;
+use super::id_locks::{LockId, LockedTags};
 use crate::{Rejection, TaggedPayment};
 
 /// A decoded frame from another of the member's gateway processes.
@@ -73,6 +74,12 @@ pub(super) enum ReplicaMessage {
     Resume(Vec<WirePayment>),
     /// From an owner to a coordinator.
     Updates(Vec<(Tag, Progress)>),
+    /// From the coordinator of an array to every process; see [`super::id_locks`].
+    Lock(LockId, LockedTags),
+    /// No payment of the array is pending.
+    Unlock(LockId),
+    /// The request has failed, and a part of its array may be queued.
+    AbandonLock(LockId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,7 +114,7 @@ pub(super) enum Reply {
 pub(super) enum Denial {
     /// The coordinator tries again.
     Deferred,
-    /// A payment is in progress, and another process may have served a later state of it. The
+    /// Another process may have served a later state of a payment or statement. The
     /// coordinator tries again after a read barrier.
     Unsynchronized,
     Conflict(usize),

@@ -7,6 +7,7 @@ mod advices;
 mod coordinator;
 mod failover;
 mod forwarded;
+mod id_locks;
 mod message;
 mod owner;
 mod records;
@@ -25,6 +26,7 @@ use self::coordinator::Coordinator;
 pub(crate) use self::failover::Takeover;
 use self::failover::{Availability, Failover, Heartbeat};
 use self::forwarded::ForwardedPayments;
+use self::id_locks::{IdLocks, OwnLocks};
 pub use self::message::ReplicaFrame;
 use self::message::{Denial, Progress, ReplicaMessage};
 use self::owner::{Reservations, Subscriptions};
@@ -69,6 +71,8 @@ pub(crate) struct Replicas {
     coordinator: Coordinator,
     forwarded: ForwardedPayments,
     reservations: Reservations,
+    id_locks: IdLocks,
+    own_locks: OwnLocks,
     subscriptions: Subscriptions,
     grants: Grants,
     /// The messages that this process has sent to itself.
@@ -91,6 +95,8 @@ impl Replicas {
             coordinator: Coordinator::default(),
             forwarded: ForwardedPayments::default(),
             reservations: Reservations::default(),
+            id_locks: IdLocks::default(),
+            own_locks: OwnLocks::default(),
             subscriptions: Subscriptions::default(),
             grants: Grants::default(),
             loopback: VecDeque::new(),
@@ -100,6 +106,10 @@ impl Replicas {
     pub(crate) fn handle_ledger_connection(&mut self, firm: FirmId, is_connected: bool) {
         let firms = &mut self.record_fetcher.connected_firms;
         let _ = if is_connected { firms.insert(firm) } else { firms.remove(&firm) };
+    }
+
+    pub(crate) fn handle_gained_shards(&mut self, shards: ShardSet) {
+        self.id_locks.handle_gained_shards(shards);
     }
 
     pub(crate) fn handle_height(&mut self, firm: FirmId, request_id: u64, height: u64) {
@@ -122,7 +132,7 @@ impl Gateway {
             ReplicaMessage::Heartbeat(it) => replicas.failover.handle_heartbeat(sender, it),
             ReplicaMessage::Call { round, min_height, is_synchronized, call } => {
                 let result = match self.height() >= min_height {
-                    true if !is_synchronized && self.repeats_unfinished_payment(&call)? => {
+                    true if !is_synchronized && self.needs_read_barrier(&call)? => {
                         Some(Err(Denial::Unsynchronized))
                     }
                     true => self.execute_call(now_ms, (sender, round), call)?,
@@ -145,6 +155,9 @@ impl Gateway {
                     .end_grants((sender, round)..=(sender, round), RoundOutcome::Accepted);
             }
             ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
+            ReplicaMessage::Lock(id, tags) => replicas.id_locks.add_lock(sender, id, tags),
+            ReplicaMessage::Unlock(id) => replicas.id_locks.remove_lock(id),
+            ReplicaMessage::AbandonLock(id) => replicas.id_locks.abandon_lock(id),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
                 replicas.forwarded.apply_updates(sender, updates, &mut self.client_outputs);
@@ -205,7 +218,9 @@ impl Gateway {
 
     /// Frames may have been lost in either case, so the work with `replica` starts again.
     pub(crate) fn handle_replica_connection(&mut self, replica: ReplicaId, is_connected: bool) {
-        if !is_connected {
+        if is_connected {
+            self.renew_locks(replica);
+        } else {
             self.replicas.failover.handle_disconnection(replica);
         }
         self.reset_replica(replica);
@@ -262,6 +277,8 @@ impl Gateway {
             let id_tags = self.replicas.forwarded.list_id_tags();
             self.client_outputs.push(ClientOutput::Interrupted(id_tags));
         }
+        self.replicas.id_locks.handle_tick(now_ms, self.ownership.claim_start_ms.is_some());
+        self.unlock_decided_arrays();
         self.resume_unassigned_payments();
         self.retry_requests(now_ms);
         self.publish_recorded_verdicts()
@@ -302,6 +319,7 @@ impl Gateway {
 
     fn reset_replica(&mut self, replica: ReplicaId) {
         self.replicas.reservations.remove_coordinator(replica);
+        self.replicas.id_locks.handle_link_reset(replica);
         self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), RoundOutcome::Unknown);
         self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);
         self.abort_rounds_with(Some(replica));

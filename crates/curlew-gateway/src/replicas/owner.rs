@@ -118,13 +118,19 @@ impl Gateway {
         }))
     }
 
-    pub(super) fn repeats_unfinished_payment(&self, call: &Call) -> Result<bool, GatewayError> {
-        let (Call::Reserve(payments) | Call::Submit(payments)) = call else { return Ok(false) };
-        let is_unfinished = |attempt: Attempt| !attempt.state.satisfies(Wait::Verdict);
+    /// Whether the answer to `call` could be outdated if this process had been replaced without knowing it. A new
+    /// attempt can follow a refusal, and a correction any statement.
+    pub(super) fn needs_read_barrier(&self, call: &Call) -> Result<bool, GatewayError> {
+        let (Call::Reserve(payments) | Call::Submit(payments)) = call else {
+            return Ok(matches!(call, Call::SubmitStatements(..)));
+        };
+        let can_change = |Attempt { state, .. }| {
+            state.get_refusal_reason().is_some()
+                || self.verdict_queries.has_batches() && !state.satisfies(Wait::Verdict)
+        };
         for WirePayment(TaggedPayment { id_tag, .. }) in payments {
             if self.replicas.subscriptions.contains_key(id_tag)
-                || self.verdict_queries.has_batches()
-                    && self.find_payment(*id_tag)?.is_some_and(is_unfinished)
+                || self.find_payment(*id_tag)?.is_some_and(can_change)
             {
                 return Ok(true);
             }
@@ -135,7 +141,8 @@ impl Gateway {
     /// Continues `payments`, of which the client knows that they are queued.
     ///
     /// No attempt follows a refusal unless its batch was orphaned, because a lookup may have shown it. The
-    /// client may then have paid under another payment id.
+    /// client may then have paid under another payment id. Nor does a correction continue that the ledger lacks, because
+    /// the member may have repeated the current revision since.
     pub(super) fn resume_payments(
         &mut self,
         now_ms: u64,
@@ -147,8 +154,16 @@ impl Gateway {
             .partition(|it| it.payment.kind == TransactionKind::Payment);
         let mut updates = Vec::new();
         for group in payments.into_iter().map(|payment| vec![payment]).chain([parts]) {
+            let mut is_lost_correction = false;
+            for part in &group {
+                is_lost_correction |=
+                    matches!(part.payment.kind, TransactionKind::Statement { revision: 1.., .. })
+                        && self.find_attempt(part)?.is_none();
+            }
             match self.check_forwarded(now_ms, &group, self.get_capacity())? {
-                Ok(checked) if !checked.iter().any(|it| it.follows_refusal) => {
+                Ok(checked)
+                    if !is_lost_correction && !checked.iter().any(|it| it.follows_refusal) =>
+                {
                     let Admission { id_tags, states, .. } =
                         self.admit_payments(now_ms, group, checked);
                     self.subscribe_coordinator(coordinator, &id_tags, &states);
@@ -213,7 +228,14 @@ impl Gateway {
         if payments.iter().any(|payment| self.replicas.reservations.has_other_content(payment)) {
             return Ok(Err(Denial::Deferred));
         }
-        Ok(self.check_payments(now_ms, payments, capacity)?.map_err(Denial::from))
+        let checked = self.check_payments(now_ms, payments, capacity)?.map_err(Denial::from);
+        Ok(checked.and_then(|checked| {
+            let mut queued = payments.iter().zip(&checked).filter(|(_, it)| it.is_queued);
+            match queued.any(|(payment, _)| self.replicas.id_locks.has_other_content(payment)) {
+                true => Err(Denial::Deferred),
+                false => Ok(checked),
+            }
+        }))
     }
 
     fn admit_forwarded(

@@ -68,12 +68,20 @@ pub(super) async fn verify_advices(
     let proofs = advices.iter().flatten().map(|advice| &advice.proof);
     let compact =
         Vec::from_iter(proofs.filter(|it| !it.inclusion.is_empty()).map(|it| it.position));
-    let first_position = wait_for_batches(backend, &compact).await?;
-    let expired = compact.into_iter().filter(|&position| position < first_position).collect();
-    let logged = find_transactions(backend, expired).await?;
-    let positions = advices.iter().flatten().map(|advice| advice.proof.position);
-    let indexed =
-        wait_for_verdicts(backend, positions.filter(|&it| it >= first_position).collect()).await?;
+    let (logged, indexed) = repeat_until_stable(
+        || async { Ok(backend.read_index(Index::get_coverage).await?.get_first_position()) },
+        || async {
+            let first_position = wait_for_batches(backend, &compact).await?;
+            let expired = compact.iter().copied().filter(|&it| it < first_position).collect();
+            let positions = advices.iter().flatten().map(|advice| advice.proof.position);
+            let unexpired = positions.filter(|&it| it >= first_position).collect();
+            Ok((
+                find_transactions(backend, expired).await?,
+                wait_for_verdicts(backend, unexpired).await?,
+            ))
+        },
+    )
+    .await?;
     let (mut results, mut by_policy) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (index, advice) in advices.into_iter().enumerate() {
         match async { locate_advice(backend, advice?, &indexed, &logged).await }.await {
@@ -101,6 +109,24 @@ pub(super) async fn verify_advices(
         Ok(VerifiedAdvice { is_new, policy_version, outcome })
     };
     Ok(results.into_iter().map(describe_result).collect())
+}
+
+/// Repeats `look_up` until the index's first position is equal before and after it. An import or pruning
+/// moves that position, and an absence below it is no denial.
+async fn repeat_until_stable<T, Read, Lookup>(
+    read_first_position: impl Fn() -> Read,
+    look_up: impl Fn() -> Lookup,
+) -> Result<T, BackendError>
+where
+    Read: Future<Output = Result<u64, BackendError>>,
+    Lookup: Future<Output = Result<T, BackendError>>,
+{
+    loop {
+        let (first_position, result) = (read_first_position().await?, look_up().await?);
+        if read_first_position().await? == first_position {
+            return Ok(result);
+        }
+    }
 }
 
 /// Records `transactions` as accepted, and returns whether each is new or has the same `idempotency_key`.
@@ -281,5 +307,20 @@ pub(super) async fn wait_for_verdicts(
             }
             return Ok(verdicts);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn lookup_that_an_import_overtakes_is_repeated() {
+        let first_position = Cell::new(0);
+        let look_up = || async { Ok(first_position.replace(300)) };
+        let actual = repeat_until_stable(|| async { Ok(first_position.get()) }, look_up).await;
+        assert_eq!(actual.ok(), Some(300));
     }
 }

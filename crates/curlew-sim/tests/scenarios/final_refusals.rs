@@ -15,7 +15,8 @@ use curlew_rules::{Currency, LimitRow, PaymentRecord, Policy, SettlementDate, Si
 use curlew_sim::{Config, FIRST_DATE, Simulation};
 
 use crate::idempotency::{
-    admit_payment, create_record, erase_gateway, get_next_position, submit_once, tag_payment,
+    admit_payment, create_record, drop_deals, erase_gateway, get_next_position, submit_once,
+    tag_payment,
 };
 use crate::pruning::prune_blocks;
 use crate::support::*;
@@ -62,6 +63,27 @@ fn refusal_for_a_future_date_outlasts_the_window_and_other_content() {
     }
 }
 
+#[test]
+fn refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits() {
+    let day_windows = Some(DayWindows::default());
+    let mut simulation = start_simulation(Config { day_windows, ..Config::new(0, 7) });
+    simulation.attest_time(WallTime::from_date(FIRST_DATE, 0));
+    let counterparty = simulation.fixture().members.names()[2].clone();
+    let record = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
+    drop_deals(&mut simulation);
+    submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
+    simulation.run_for(15_000);
+    deliver_all_frames(&mut simulation);
+    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
+    simulation.run_for(2000);
+    let payment = tag_payment(&simulation, &record);
+    let settlement_date = SettlementDate(FIRST_DATE.0 + 99).to_string();
+    let other_content = tag_payment(&simulation, &PaymentRecord { settlement_date, ..record });
+    assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
+    simulation.run_for(1000);
+    assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+}
+
 fn set_currencies(simulation: &mut Simulation, codes: &[&[u8; 3]]) {
     let create_row = |code: &&[u8; 3]| LimitRow {
         currency: Currency(**code),
@@ -76,7 +98,7 @@ fn set_currencies(simulation: &mut Simulation, codes: &[&[u8; 3]]) {
     simulation.run_for(1000);
 }
 
-fn drop_submissions(simulation: &mut Simulation) -> Frames {
+pub fn drop_submissions(simulation: &mut Simulation) -> Frames {
     capture_frames(simulation, false, |message| {
         matches!(message, Message::Entry(entry)
             if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))

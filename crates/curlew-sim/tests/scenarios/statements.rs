@@ -270,6 +270,7 @@ fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
         let position = locate_request(&simulation, has_as_of.then_some(1));
         let BalanceStatement { currency, settlement_date: date, .. } = create_statement(1);
         let submit_copy = |simulation: &mut Simulation| {
+            let position = if has_as_of { position } else { locate_request(simulation, None) };
             let Admission { revisions, states, .. } =
                 execute_statement(simulation, 1, position).unwrap();
             StatementResult::new(currency, date, revisions[0], &states, position)
@@ -281,6 +282,11 @@ fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
         assert!(simulation.run_until(1000, |it| it.batches().values().all(|it| it.is_closed)));
         simulation.fix_totals(date);
         erase_gateway(&mut simulation);
+        if !has_as_of {
+            let delayed = execute_statement(&mut simulation, 1, position);
+            assert_eq!(delayed, Err(Rejection::AmbiguousStatement(0)));
+            simulation.run_for(1000);
+        }
         assert_eq!(submit_copy(&mut simulation) == result, has_as_of);
         simulation.run_for(2000);
         assert_eq!(count_accepted(&simulation), if has_as_of { 0 } else { 4 });
@@ -292,8 +298,7 @@ fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
 }
 
 #[test]
-#[should_panic(expected = "a copy of the refused statement is accepted")]
-fn known_issue_refusal_of_an_early_statement_without_as_of_is_final() {
+fn refusal_of_an_early_statement_without_as_of_is_final() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let position = locate_request(&simulation, None);
     let states = execute_statement(&mut simulation, 1, position).unwrap().states;
@@ -327,4 +332,37 @@ fn retry_of_an_interrupted_correction_replaces_no_later_statement() {
     simulation.run_for(2000);
     assert_eq!(count_accepted(&simulation), 1 + 12);
     assert_clean(simulation);
+}
+
+#[test]
+fn early_statement_on_a_later_connection_is_admitted_unless_it_would_replace_a_revision() {
+    for has_correction in [false, true] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        admit_statement(&mut simulation, 1, None).unwrap();
+        // The client polls the day's status on this connection.
+        let mut min = locate_request(&simulation, None).min;
+        simulation.fix_totals(create_statement(1).settlement_date);
+        let mut expected = PaymentState::Pending;
+        if has_correction {
+            complete_statement(&mut simulation, 2);
+            erase_gateway(&mut simulation);
+            complete_payment(&mut simulation, MEMBER);
+            min = locate_request(&simulation, None).min;
+            expected = PaymentState::Refused(RefusalReason::TotalsNotFixed);
+        }
+        let position = RequestPosition { min, ..locate_request(&simulation, None) };
+        assert_eq!(execute_statement(&mut simulation, 1, position).unwrap().states, [expected; 4]);
+        assert_eq!(complete_statement(&mut simulation, 1), u16::from(has_correction));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a copy of the refused statement is accepted")]
+fn known_issue_early_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_refused() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    admit_statement(&mut simulation, 1, None).unwrap();
+    simulation.fix_totals(create_statement(1).settlement_date);
+    let _ = admit_statement(&mut simulation, 1, None);
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
 }

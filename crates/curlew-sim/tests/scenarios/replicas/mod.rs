@@ -3,6 +3,7 @@
 mod advices;
 mod failover;
 mod requests;
+mod stale_owners;
 
 use curlew_gateway::{Rejection, Request, Response};
 use curlew_messages::NodeId;

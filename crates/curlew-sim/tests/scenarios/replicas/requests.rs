@@ -114,9 +114,12 @@ fn owner_that_falls_behind_after_its_reservation_admits_its_part() {
     assert_eq!(heal_and_count_accepted(&mut simulation), 4);
 }
 
-/// Kills an owner between the two phases of an array, and submits other content under the id that it had
-/// reserved. Returns the array and its rejection.
-fn interrupt_array_with_conflict() -> (Simulation, [PaymentRecord; 3], Option<Rejection>) {
+/// Kills an owner between the two phases of an array. While the coordinator is paused for `pause_ms`, a client
+/// keeps submitting other content under the id that the owner had reserved. Returns the array and its rejection.
+fn interrupt_array_with_conflict(
+    pause_ms: u64,
+    is_standby_restarted: bool,
+) -> (Simulation, [PaymentRecord; 3], Option<Rejection>) {
     let mut simulation = start_replicas();
     let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
     // The third process is the standby of these shards.
@@ -134,7 +137,14 @@ fn interrupt_array_with_conflict() -> (Simulation, [PaymentRecord; 3], Option<Re
     kill_replica(&mut simulation, REPLICAS[1]);
     let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
     let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
-    submit_once(&mut simulation, REPLICAS[2], &[&changed]).unwrap();
+    if is_standby_restarted {
+        let crash = kill_replica(&mut simulation, REPLICAS[2]);
+        simulation.end_fault(crash);
+    }
+    for _ in 0..pause_ms / 1000 {
+        simulation.send_request(REPLICAS[2], create_submission(&simulation, &[&changed]));
+        simulation.run_for(1000);
+    }
     simulation.end_fault(pause);
     let rejection = simulation.wait_for_response(handle).err();
     (simulation, [first, shared, third], rejection)
@@ -142,7 +152,7 @@ fn interrupt_array_with_conflict() -> (Simulation, [PaymentRecord; 3], Option<Re
 
 #[test]
 fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() {
-    let (mut simulation, _, rejection) = interrupt_array_with_conflict();
+    let (mut simulation, _, rejection) = interrupt_array_with_conflict(7000, true);
     assert_eq!(heal_and_count_accepted(&mut simulation), 3);
     assert!(
         matches!(rejection, Some(Rejection::NotReady(reason)) if reason.contains("may be queued")),
@@ -151,9 +161,40 @@ fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() 
 }
 
 #[test]
+fn array_is_queued_atomically_although_an_owner_dies_between_its_phases() {
+    // The longer pause outlasts the request's timeout.
+    for pause_ms in [3000, 15_000] {
+        let (mut simulation, records, _) = interrupt_array_with_conflict(pause_ms, false);
+        simulation.run_for(3000);
+        submit_once(&mut simulation, REPLICAS[2], &records.each_ref()).unwrap();
+        assert_eq!(heal_and_count_accepted(&mut simulation), 3);
+        let changed = PaymentRecord { amount: "1".into(), ..records[1].clone() };
+        assert_eq!(
+            submit_once(&mut simulation, REPLICAS[2], &[&changed]),
+            Err(Rejection::Conflict(0))
+        );
+    }
+}
+
+#[test]
+fn id_of_a_rejected_array_is_free_after_a_takeover() {
+    let mut simulation = start_replicas();
+    let [first, second, _] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    let [other_first, other_second] =
+        [&first, &second].map(|it| PaymentRecord { amount: "1".into(), ..it.clone() });
+    submit_once(&mut simulation, REPLICAS[0], &[&other_first]).unwrap();
+    assert_eq!(
+        submit_once(&mut simulation, REPLICAS[0], &[&first, &second]),
+        Err(Rejection::Conflict(0))
+    );
+    kill_replica(&mut simulation, REPLICAS[1]);
+    submit_once(&mut simulation, REPLICAS[2], &[&other_second]).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "a part of the rejected array is accepted")]
-fn known_issue_array_is_queued_atomically_although_an_owner_dies_between_its_phases() {
-    let (mut simulation, records, _) = interrupt_array_with_conflict();
+fn known_issue_array_is_queued_atomically_although_its_coordinator_and_an_owner_fail() {
+    let (mut simulation, records, _) = interrupt_array_with_conflict(60_000, false);
     let accepted_count = heal_and_count_accepted(&mut simulation);
     let retry = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
     assert_eq!(retry, Err(Rejection::Conflict(1)));
