@@ -11,7 +11,8 @@ has them stored by the dealing process's code, and serves the verdict. Every pro
 
 That needed two further changes:
 
-- A replica can now serve a verdict that the dealing process lacks, so that one asks the holders too, from 5 s after the ordering.
+- A replica can now serve a verdict that the dealing process lacks, so that one asks the holders too, from 5 s after the ordering. That alone turned `pending` into 503 whenever
+  4 holders were down, so heartbeats now carry the positions for which their sender has no votes.
 - The votes in a reply were not checked against its batch. One liar could return valid votes of another batch, which withheld an answer, and would now have been a wrong verdict.
 
 | option | why not |
@@ -23,7 +24,7 @@ That needed two further changes:
 **Tests.** `gateway_recovery::vote_recovery`, whose first test was the expected failure. On processes, 12 payments had no verdict 60 s after a restart with 4 of 8 ledger nodes down. With the
 fix they had one after 13 s, and after 22 s with 2 of 3 replicas killed. With every ledger node down and the auditors restarted, it took 9 and 16 s. The load average was above 200.
 
-**Cost.** With replicas, a lookup gets 503 instead of `pending` if the payment has had no verdict for 5 s and 4 of its auditors are unreachable. The index has a further row.
+**Cost.** With replicas, a lookup gets 503 instead of `pending` if the payment has had no verdict for 5 s, 4 of its auditors are unreachable, and a process is down or has restarted. The index has a further row.
 
 **Open.** Only the ledger and the index map a payment id to a position. A process whose index lacks the batch, and that reaches no ledger node, therefore cannot answer;
 `known_issue_gateway_without_its_index_and_any_ledger_node_serves_the_verdict` shows it for an empty disk. An intact disk has the batch 0.6 s after the acceptance. If only

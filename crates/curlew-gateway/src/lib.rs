@@ -18,6 +18,7 @@ mod keys;
 mod ledger_events;
 mod own_batch;
 mod payments;
+mod peer_votes;
 mod pipeline;
 mod placeholders;
 mod previous_closing;
@@ -98,6 +99,7 @@ pub struct Gateway {
     replicas: Replicas,
     verdict_queries: verdict_queries::VerdictQueries,
     acceptance_relay: acceptance_relay::AcceptanceRelay,
+    peer_votes: peer_votes::PeerVotes,
     vote_relay: VoteRelay,
     stored_votes: curlew_indexer::StoredVotes,
     follower: Follower,
@@ -153,6 +155,7 @@ impl Gateway {
             replicas: Replicas::new(replicas, node_index),
             verdict_queries: Default::default(),
             acceptance_relay: acceptance_relay::AcceptanceRelay::load(index_writer.index())?,
+            peer_votes: Default::default(),
             vote_relay: VoteRelay::default(),
             stored_votes: curlew_indexer::StoredVotes::load(index_writer.index())?,
             follower,

@@ -22,7 +22,7 @@ use crate::{Gateway, GatewayError, Session};
 const QUERY_INTERVAL_MS: u64 = 250;
 /// While another process runs, it can have votes stored at any time. An evaluation then uses only
 /// replies to queries of at most this age.
-const MAX_QUERY_AGE_MS: u64 = 1000;
+pub(crate) const MAX_QUERY_AGE_MS: u64 = 1000;
 /// How long the result of such an evaluation is used.
 const RESULT_LIFETIME_MS: u64 = 500;
 /// The longest time from a query to a `pending` verdict that rests on it.
@@ -236,6 +236,7 @@ impl Gateway {
             return;
         }
         let is_replicated = self.is_replicated();
+        let unvoted_positions = self.get_unvoted_positions(now_ms);
         let (height, queries) = (self.height(), &mut self.verdict_queries);
         if !std::mem::replace(&mut queries.has_evaluation, true) {
             queries.replies.clear();
@@ -248,9 +249,11 @@ impl Gateway {
                 reply.height <= height && (is_recent || !is_replicated)
             })
         };
-        for queried in queries.batches.values_mut() {
-            let is_unserved =
-                |&index: &usize| !queried.may_be_served(&self.network, index, has_replied);
+        for (batch, queried) in &mut queries.batches {
+            let is_unserved = |&index: &usize| {
+                unvoted_positions.contains(&(batch + index as u64))
+                    || !queried.may_be_served(&self.network, index, has_replied)
+            };
             queried.unserved = queried.unfinished.iter().filter(is_unserved).collect();
             queried
                 .deadline

@@ -10,6 +10,7 @@ use curlew_messages::shards::{ReplicaId, SessionTable, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaConfig;
+use crate::peer_votes::VoteStatus;
 
 /// A replica has failed after this many ticks without progress. Ticks are counted, not elapsed time,
 /// so a process that was itself paused blames no other.
@@ -45,6 +46,7 @@ pub(super) struct Heartbeat {
     pub has_ledger_quorum: bool,
     /// Whether the sender finds the recipient failed, which tells that of a one-way partition.
     pub is_recipient_failed: bool,
+    pub vote_status: VoteStatus,
 }
 
 struct PeerHealth {

@@ -129,7 +129,10 @@ impl Gateway {
         self.publish_due_updates(now_ms)?;
         let replicas = &mut self.replicas;
         match message {
-            ReplicaMessage::Heartbeat(it) => replicas.failover.handle_heartbeat(sender, it),
+            ReplicaMessage::Heartbeat(it) => {
+                replicas.failover.handle_heartbeat(sender, it);
+                self.handle_vote_status(sender, it.vote_status);
+            }
             ReplicaMessage::Call { round, min_height, is_synchronized, call } => {
                 let result = match self.height() >= min_height {
                     true if !is_synchronized && self.needs_read_barrier(&call)? => {
@@ -263,6 +266,7 @@ impl Gateway {
                 availability,
                 has_ledger_quorum: self.has_ledger_quorum(),
                 is_recipient_failed,
+                vote_status: self.create_vote_status(now_ms, peer),
             };
             self.send_to_replica(peer, ReplicaMessage::Heartbeat(heartbeat));
         }

@@ -157,6 +157,28 @@ fn dealing_replica_without_holders_denies_no_verdict_that_another_has_served() {
 }
 
 #[test]
+fn replicas_that_all_run_call_a_verdict_pending_without_its_holders() {
+    let (mut simulation, replicas) = start_with_replicas();
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    (0..4).for_each(|id| _ = crash_auditor(&mut simulation, AuditorId(id)));
+    simulation.run_for(10_000);
+    let (id_tag, expected) =
+        (simulation.get_payment(payment).id_tag, simulation.get_state(payment));
+    for &replica in &replicas {
+        let found = simulation.execute_request(replica, Request::FindPayment(id_tag));
+        assert_eq!(found, Ok(Response::Found(expected)));
+        simulation.prefer_replica(Some(replica));
+        let page = simulation.request_listing(MEMBER, 1).unwrap();
+        assert_eq!(Some(page.transactions[0].verdicts), expected.map(PaymentState::get_verdicts));
+    }
+    // The earlier process may have reached the holders.
+    restart_nodes(&mut simulation, vec![replicas[1]], DiskState::Empty);
+    simulation.run_for(5000);
+    assert_eq!(simulation.look_up_payment(MEMBER, id_tag), None);
+    assert_clean(simulation);
+}
+
+#[test]
 fn holder_cannot_substitute_the_votes_of_another_batch() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Votes(_)));
