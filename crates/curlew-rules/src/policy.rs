@@ -286,6 +286,11 @@ impl Policy {
         }
     }
 
+    /// Whether a transaction under this policy has variant keys, which include those of address lines.
+    pub fn has_variant_keys(&self) -> bool {
+        self.encoding_version > 1
+    }
+
     /// Returns what is public about `payment`, with the smallest allowed size class that fits.
     pub fn get_public_terms(&self, payment: &Payment) -> Result<PublicTerms, PaymentError> {
         self.get_payment_limit(payment)?;

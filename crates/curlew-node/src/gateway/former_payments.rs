@@ -1,76 +1,175 @@
-//! Compares a repetition with a payment of an earlier release, whose content tag covers no address line.
+//! Compares a repetition with a payment of an earlier release. Its content tag covers no address line,
+//! but its commitment has the screening keys of each.
 
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use curlew_crypto::Digest;
+use curlew_gateway::TaggedPayment;
 use curlew_http::{BackendError, GatewayBackend, NewPayment};
-use curlew_indexer::index::Index;
-use curlew_rules::{Outcome, derive_party_keys};
+use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
+use curlew_rules::{Outcome, Policy, derive_party_keys};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout_at};
 
-use super::advice_creation::create_advices;
-use super::backend::{Backend, create_unavailable_error};
+use super::backend::{Backend, create_unavailable_error, run_blocking};
 
-/// Fails with a conflict if one of `payments` would get the `pass` of a transaction that did not screen a
-/// listed party in its address lines.
+/// The most batches whose commitments one request fetches at once.
+const FETCH_CONCURRENCY: usize = 8;
+
+/// How long a request waits for commitments that only repetitions without address lines need.
+const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A payment of the request that matches the content tag of an earlier release.
+struct Repetition {
+    /// The index in the request.
+    index: usize,
+    tagged: TaggedPayment,
+    row: PaymentRow,
+}
+
+/// The repetitions of the accepted payments of one batch.
+type BatchRepetitions = (BatchRecord, Vec<Repetition>);
+
+/// Fails with a conflict if one of `payments` has other address lines than the transaction with its id.
 pub(super) async fn check_address_lines(
     backend: &Backend,
     payments: &[NewPayment],
 ) -> Result<(), BackendError> {
-    let network = backend.driver.get_network();
-    if !network.may_precede_upgrade(1) || payments.iter().all(|new| new.address_lines.is_empty()) {
+    if !backend.driver.get_network().may_precede_upgrade(1) {
         return Ok(());
     }
-    let with_lines = payments.iter().enumerate().filter(|(_, new)| !new.address_lines.is_empty());
-    let tagged =
-        Vec::from_iter(with_lines.map(|(index, new)| (index, backend.tag_payment(new.clone()))));
-    let find_versions = move |index: &Index| {
-        let mut versions = Vec::new();
-        for (request_index, payment) in tagged {
-            if let Some(row) = index.get_payment(payment.id_tag)?
-                && network.may_precede_upgrade(row.position)
-                && row.content_tag != payment.content_tag
-                && let Some(state) =
-                    index.get_batch(row.position)?.map(|it| it.get_state(row.position))
-                && matches!(
-                    state.get_outcome(),
-                    None | Some(Outcome::WellFormed { sanctions: true, .. })
-                )
-            {
-                versions.extend(state.get_policy_version().map(|version| (request_index, version)));
-            }
-        }
-        Ok(versions)
-    };
-    let mut versions = backend.read_index(find_versions).await?;
-    // The cache holds two policies.
-    versions.sort_by_key(|&(_, version)| version);
-    for (index, version) in versions {
-        let new = &payments[index];
-        let original = backend.policies.load_policy(version).await?;
-        let current =
-            backend.get_policy().map_or_else(|_| original.policy().clone(), |(_, policy)| policy);
-        let is_listed = |&key: &_| original.policy().is_listed(key) || current.is_listed(key);
-        let keys = new.address_lines.iter().flat_map(|line| derive_party_keys(line));
-        let exact_keys = new.payment.screening_keys.exact_keys();
-        let listed = Vec::from_iter(keys.filter(is_listed).filter(|key| !exact_keys.contains(key)));
-        // No transaction has the keys of address lines under a policy of release 0.1.0.
-        let screened = original.policy().get_screening_keys(&new.payment);
-        let is_repetition = listed.is_empty()
-            || listed.iter().all(|key| screened.contains(key))
-                && opens_commitment(backend, new).await?;
-        if !is_repetition {
-            return Err(BackendError::Conflict { index });
-        }
-    }
-    Ok(())
+    let batches = find_repetitions(backend, payments).await?;
+    let deadline = Instant::now() + OPTIONAL_FETCH_TIMEOUT;
+    let comparisons = Vec::from_iter(
+        batches.into_iter().map(|it| find_conflict(backend, payments, it, deadline)),
+    );
+    let conflicts: Vec<_> =
+        stream::iter(comparisons).buffered(FETCH_CONCURRENCY).try_collect().await?;
+    conflicts
+        .into_iter()
+        .flatten()
+        .min()
+        .map_or(Ok(()), |index| Err(BackendError::Conflict { index }))
 }
 
-/// Whether `payment` has the screening keys that its transaction committed to. It needs a ledger node.
-async fn opens_commitment(backend: &Backend, payment: &NewPayment) -> Result<bool, BackendError> {
-    match create_advices(backend, vec![payment.clone()], true).await?.remove(0) {
-        // A payment that is written off has no `pass`.
-        Ok(_) | Err(BackendError::WrittenOff) => Ok(true),
-        Err(BackendError::Conflict { .. } | BackendError::Mismatch(_)) => Ok(false),
-        Err(error @ (BackendError::Unavailable(_) | BackendError::Internal(_))) => Err(error),
-        Err(_) => Err(create_unavailable_error(
-            "a payment of an earlier release cannot be compared before its verdict is recorded",
-        )),
+/// Returns the batches in ledger order, so that each policy is loaded once.
+async fn find_repetitions(
+    backend: &Backend,
+    payments: &[NewPayment],
+) -> Result<Vec<BatchRepetitions>, BackendError> {
+    let (network, keys) = (backend.driver.get_network(), &backend.keys);
+    let derive_tag =
+        |new: &NewPayment| curlew_gateway::derive_id_tag(&network, keys, &new.payment_id);
+    let id_tags = Vec::from_iter(payments.iter().map(derive_tag));
+    let rows: Vec<_> = backend
+        .read_index(move |index| {
+            index.prefetch_payments(&id_tags)?;
+            id_tags.into_iter().map(|id_tag| index.get_payment(id_tag)).collect()
+        })
+        .await?;
+    let repetitions = Vec::from_iter(rows.into_iter().enumerate().filter_map(|(index, row)| {
+        let row: PaymentRow = row.filter(|row| network.may_precede_upgrade(row.position))?;
+        let tagged = backend.tag_payment(payments[index].clone());
+        (row.content_tag != tagged.content_tag
+            && tagged.find_content_key(keys, row.content_tag).is_some())
+        .then_some(Repetition { index, tagged, row })
+    }));
+    if repetitions.is_empty() {
+        return Ok(Vec::new());
     }
+    backend.read_index(move |index| group_by_batch(index, repetitions)).await
+}
+
+fn group_by_batch(
+    index: &Index,
+    repetitions: Vec<Repetition>,
+) -> io::Result<Vec<BatchRepetitions>> {
+    let mut batches = BTreeMap::new();
+    for repetition in repetitions {
+        let position = repetition.row.position;
+        if let Some(batch) = index.get_batch(position)?
+            && batch.get_state(position).get_refusal_reason().is_none()
+        {
+            batches.entry(batch.first_position).or_insert((batch, Vec::new())).1.push(repetition);
+        }
+    }
+    Ok(batches.into_values().collect())
+}
+
+/// Returns the index of the first of `repetitions` that is another payment.
+async fn find_conflict(
+    backend: &Backend,
+    payments: &[NewPayment],
+    (batch, mut repetitions): BatchRepetitions,
+    deadline: Instant,
+) -> Result<Option<usize>, BackendError> {
+    let has_lines = repetitions.iter().any(|it| !payments[it.index].address_lines.is_empty());
+    let loading = async {
+        let policy = backend.policies.load_policy(batch.policy_version).await?;
+        let leaves = match policy.policy().has_variant_keys() {
+            true => Some(fetch_leaves(backend, &batch).await?),
+            false => None,
+        };
+        Ok::<_, BackendError>((policy, leaves))
+    };
+    let (policy, leaves) = match has_lines {
+        true => loading.await?,
+        // Every party of these repetitions was screened, so an outage must not withhold their results.
+        false if backend.get_policy().is_err() => return Ok(None),
+        false => match timeout_at(deadline, loading).await {
+            Ok(Ok(loaded)) => loaded,
+            _ => return Ok(None),
+        },
+    };
+    // A true repetition opens no commitment if its group began under a lost key.
+    let is_conclusive = leaves.is_some() && backend.keys.lost.is_empty();
+    if let Some(leaves) = leaves {
+        let (network, keys) = (backend.driver.get_network(), backend.keys.clone());
+        let (policy, first_position) = (policy.clone(), batch.first_position);
+        repetitions = run_blocking(move || {
+            repetitions.retain(|Repetition { tagged, row, .. }| {
+                let leaf = leaves[(row.position - first_position) as usize];
+                tagged.open_leaf(&network, &keys, &policy, row, leaf).is_none()
+            });
+            Ok(repetitions)
+        })
+        .await?;
+    }
+    let current = backend.get_policy().map_or_else(|_| policy.policy().clone(), |(_, it)| it);
+    let conflict = repetitions.iter().find(|it| {
+        let outcome = batch.get_state(it.row.position).get_outcome();
+        let may_pass = matches!(outcome, None | Some(Outcome::WellFormed { sanctions: true, .. }));
+        is_conclusive
+            || (may_pass && has_listed_line(&payments[it.index], [policy.policy(), &current]))
+    });
+    Ok(conflict.map(|it| it.index))
+}
+
+/// Whether one of `policies` lists a key that only the address lines of `new` have.
+fn has_listed_line(new: &NewPayment, policies: [&Policy; 2]) -> bool {
+    let exact_keys = new.payment.screening_keys.exact_keys();
+    let mut keys = new.address_lines.iter().flat_map(|line| derive_party_keys(line));
+    keys.any(|key| !exact_keys.contains(&key) && policies.iter().any(|it| it.is_listed(key)))
+}
+
+/// Returns the leaves of the member's own `batch`, from its block or else from its segment.
+async fn fetch_leaves(backend: &Backend, batch: &BatchRecord) -> Result<Vec<Digest>, BackendError> {
+    if batch.has_evidence_blocks(backend.read_index(Index::get_coverage).await?.get_floor()) {
+        let verifier = backend.get_beacon_verifier().await?.into();
+        let request =
+            backend.ledger.fetch_leaves(verifier, batch.first_position, &batch.heights[..1]);
+        if let Some(leaves) = request.await.filter(|leaves| leaves.len() >= batch.size) {
+            return Ok(leaves);
+        }
+    }
+    let positions = batch.positions();
+    let leaves = backend.read_history(move |_, history| {
+        let chunk = history.map_or(Ok(None), |it| it.read_commitments(positions.start))?;
+        Ok(chunk.map(|(_, rows)| positions.clone().map(|it| rows.compute_leaf(it)).collect()))
+    });
+    leaves.await?.ok_or_else(|| {
+        create_unavailable_error("no ledger node supplied the commitment of an earlier release")
+    })
 }

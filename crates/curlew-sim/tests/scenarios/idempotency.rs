@@ -127,16 +127,6 @@ fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself(
 }
 
 #[test]
-#[should_panic(expected = "other address lines are no conflict")]
-fn known_issue_payment_of_an_earlier_release_conflicts_with_other_address_lines() {
-    let (mut simulation, mut record) = accept_with_earlier_tag();
-    record.address_lines.push("1 Quay Street".into());
-    let other = tag_payment(&simulation, &record);
-    let result = admit_payment(&mut simulation, other);
-    assert_eq!(result, Err(Rejection::Conflict(0)), "other address lines are no conflict");
-}
-
-#[test]
 #[should_panic(expected = "two UETRs repeat one payment")]
 fn known_issue_payment_of_an_earlier_release_conflicts_with_one_of_two_uetrs() {
     let (mut simulation, record) = accept_with_earlier_tag();

@@ -23,6 +23,17 @@ struct Candidate {
     former_record: PaymentRecord,
 }
 
+/// How much of a former record was accepted under its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Agreement {
+    /// No payment, or another one.
+    None,
+    /// The content tag, which covers no address line, but not the commitment.
+    ContentTag,
+    /// All that can be compared.
+    Complete,
+}
+
 impl PaymentFile {
     /// Makes later reads give the former id to each payment that was accepted under it, with the same
     /// content. Several payments may share that id and content; the first gets it.
@@ -31,6 +42,7 @@ impl PaymentFile {
             return Ok(());
         }
         let (mut chunks, mut former_ids) = (self.read_chunks_with_origins()?, FormerIds::new());
+        let mut partial_ids = FormerIds::new();
         // The next read reports an error in the file.
         while let Some(Ok(payments)) = chunks.recv().await {
             let candidates = payments.into_iter().flat_map(|((_, record), origin)| {
@@ -48,13 +60,21 @@ impl PaymentFile {
                 |it| &it.former_record.member,
                 check_candidates,
             );
-            for (Candidate { current_id, index, former_record }, keeps_former_id) in results.await?
-            {
-                if keeps_former_id? {
-                    let key = (former_record.member.to_ascii_lowercase(), former_record.payment_id);
-                    former_ids.entry(key).or_insert((current_id, index));
-                }
+            for (Candidate { current_id, index, former_record }, agreement) in results.await? {
+                let ids = match agreement? {
+                    Agreement::Complete => &mut former_ids,
+                    // The gateway decides under the former id, so the payment is not accepted twice.
+                    Agreement::ContentTag if current_id != former_record.payment_id => {
+                        &mut partial_ids
+                    }
+                    _ => continue,
+                };
+                let key = (former_record.member.to_ascii_lowercase(), former_record.payment_id);
+                ids.entry(key).or_insert((current_id, index));
             }
+        }
+        for (key, candidate) in partial_ids {
+            former_ids.entry(key).or_insert(candidate);
         }
         if let count @ 1.. = former_ids.len() {
             print_notice!(
@@ -71,14 +91,14 @@ impl PaymentFile {
 async fn check_candidates(
     client: &Client,
     candidates: Vec<&Candidate>,
-) -> Result<Vec<Result<bool, Problem>>, ClientError> {
+) -> Result<Vec<Result<Agreement, Problem>>, ClientError> {
     let former_ids = Vec::from_iter(candidates.iter().map(|it| &*it.former_record.payment_id));
     let current_ids = Vec::from_iter(candidates.iter().map(|it| &*it.current_id));
     let (former_lookups, current_lookups) =
         tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
     let first_revised_position = client.get_status().await?.first_revised_position;
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
-    let mut results = Vec::from_iter(lookups.map(|((former, current), candidate)| {
+    let acceptances = lookups.map(|((former, current), candidate)| {
         let has_new_id = candidate.current_id != candidate.former_record.payment_id;
         // An acceptance under the new id needs no proof of an absence, which a ledger stall prevents.
         match has_new_id {
@@ -92,11 +112,14 @@ async fn check_candidates(
                 Ok(is_accepted(former)? && !is_later)
             }
         }
+    });
+    let mut results = Vec::from_iter(acceptances.map(|is_accepted: Result<bool, Problem>| {
+        Ok(if is_accepted? { Agreement::Complete } else { Agreement::None })
     }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))
             .zip(&mut results)
-            .filter(|(_, result)| matches!(result, Ok(true)))
+            .filter(|(_, result)| matches!(result, Ok(Agreement::Complete)))
             .unzip();
     if !records.is_empty() {
         let query = AdviceQuery { compact: true };
@@ -114,15 +137,14 @@ async fn check_candidates(
 async fn compare_contents(
     records: &[&PaymentRecord],
     create_advices: impl AsyncFn(&[&PaymentRecord]) -> AdviceResults,
-) -> Result<Vec<Result<bool, Problem>>, ClientError> {
+) -> Result<Vec<Result<Agreement, Problem>>, ClientError> {
     let advices = create_all_advices(records, create_advices).await?;
     Ok(Vec::from_iter(advices.into_iter().map(|advice| {
-        advice.map(|_| true).or_else(|problem| match problem.kind {
-            ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(false),
-            ProblemKind::VerdictPending | ProblemKind::WrittenOff | ProblemKind::AdviceMismatch => {
-                Ok(true)
-            }
-            _ if problem.is_verdict_unavailable() => Ok(true),
+        advice.map(|_| Agreement::Complete).or_else(|problem| match problem.kind {
+            ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(Agreement::None),
+            ProblemKind::AdviceMismatch => Ok(Agreement::ContentTag),
+            ProblemKind::VerdictPending | ProblemKind::WrittenOff => Ok(Agreement::Complete),
+            _ if problem.is_verdict_unavailable() => Ok(Agreement::Complete),
             _ => Err(problem),
         })
     })))
@@ -168,7 +190,7 @@ mod tests {
         let results = compare_contents(&records.each_ref(), create_first_advice).await.unwrap();
         assert_eq!(
             Vec::from_iter(results.into_iter().map(Result::ok)),
-            [true, false, true].map(Some)
+            [Agreement::Complete, Agreement::None, Agreement::Complete].map(Some)
         );
     }
 }

@@ -49,3 +49,16 @@ fn payment_from_after_the_upgrade_conflicts_with_a_further_recipient() {
     cluster.write_file("p.csv", format!("{header},ship_to\n{row},XBLKGB2L\n"));
     cluster.run_command("submit p.csv --wait").expect_error(&["other content"]);
 }
+
+#[test]
+fn payment_of_an_earlier_release_conflicts_with_other_address_lines() {
+    let (cluster, _ports) = extract_cluster_from("fixture/../0.2.0/clusters.tar.xz", "busy");
+    cluster.run_command("cluster up").expect_success();
+    let original = cluster.read_payments("fixture/inputs/payments-closed-day.csv").remove(0);
+    let altered = PaymentRecord { address_lines: vec!["1 Quay Street".into()], ..original.clone() };
+    let expected = [Some(repeat_payment(&cluster, &original).unwrap()), None];
+    let repeat_both = || [&original, &altered].map(|record| repeat_payment(&cluster, record));
+    assert_eq!(repeat_both(), expected, "other address lines are no conflict");
+    cluster.run_command("cluster stop f01-ledger f02-ledger f03-ledger").expect_success();
+    assert_eq!(repeat_both(), expected, "a ledger stall changes the results");
+}
