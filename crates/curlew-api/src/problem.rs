@@ -77,6 +77,9 @@ impl Problem {
     /// The `field` of a [`ProblemKind::Unavailable`] that concerns only the verdicts of an accepted payment.
     pub const VERDICTS_FIELD: &str = "verdicts";
 
+    /// The `field` of a conflict with a payment that the gateway has no key to compare.
+    pub const LOST_KEYS_FIELD: &str = "lost_keys";
+
     /// Whether the payment is accepted, and only its verdicts are unavailable.
     pub fn is_verdict_unavailable(&self) -> bool {
         self.kind == ProblemKind::Unavailable && self.field.as_deref() == Some(Self::VERDICTS_FIELD)

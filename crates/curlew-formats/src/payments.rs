@@ -15,6 +15,7 @@ pub use former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use list_cells::format_list_cell;
 
 use crate::source::Source;
+use crate::table::BYTE_ORDER_MARK;
 use crate::{InputError, MemberCodes};
 use csv_reader::CsvPayments;
 use iso20022::IsoPayments;
@@ -33,6 +34,16 @@ pub struct PaymentOrigin {
     /// The other forms in which releases up to 0.2.0 may have accepted the payment: with the id and the
     /// fields that they derived from the file, or with the padding of its id, which their API kept.
     pub former_records: Vec<PaymentRecord>,
+}
+
+impl PaymentOrigin {
+    /// Whether a conversion to CSV must keep the former records. That of releases up to 0.2.0 removed the
+    /// padding of an id too, but kept a byte order mark and their reading of a message.
+    pub fn needs_former_fields(&self) -> bool {
+        self.former_records.iter().any(|record| {
+            !record.message_references.is_empty() || record.payment_id.starts_with(BYTE_ORDER_MARK)
+        })
+    }
 }
 
 /// A payment with the line on which it starts, and its origin.

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 
 pub(crate) use amounts::AmountReader;
 pub(crate) use dates::{DateReader, is_date};
-pub(crate) use rows::{Row, RowReader};
+pub(crate) use rows::{BYTE_ORDER_MARK, Row, RowReader};
 
 use curlew_rules::Currency;
 

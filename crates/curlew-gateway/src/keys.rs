@@ -90,7 +90,7 @@ impl MemberKeys {
     }
 
     /// Returns the key that `session` of `member` derived its values from, or `None` if it is lost.
-    fn find_session_key(
+    pub fn find_session_key(
         &self,
         network: &Network,
         member: MemberId,

@@ -68,6 +68,9 @@ pub enum BackendError {
         /// The index in the request; 0 for a call with one payment.
         index: usize,
     },
+    /// The payment has the id and the date of one that the gateway cannot compare it with (409).
+    #[error("payment_id was already submitted under a lost key, and counts as other content")]
+    LostKey,
     /// The payment at `index` has a [`NewPayment::error`], and repeats no earlier one (422).
     #[error("{error}")]
     Invalid {

@@ -92,6 +92,9 @@ impl From<BackendError> for ApiError {
             BackendError::Conflict { index } => {
                 describe(ProblemKind::PaymentConflict).with_index(index).with_field("payment_id")
             }
+            BackendError::LostKey => {
+                describe(ProblemKind::PaymentConflict).with_field(Problem::LOST_KEYS_FIELD)
+            }
             BackendError::Invalid { index, error } => {
                 describe(ProblemKind::InvalidPayment).with_index(index).with_field(error.field())
             }

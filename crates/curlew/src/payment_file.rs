@@ -55,12 +55,14 @@ enum Content {
 }
 
 /// The result of checking a whole file.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct FileSummary {
     /// The number of distinct payments.
     pub payment_count: u64,
     /// The indices of the rows that repeat an earlier one, in ascending order.
     pub duplicate_indices: Vec<u32>,
+    /// Whether a conversion to CSV needs the column of former records.
+    pub needs_former_fields: bool,
 }
 
 /// Keyed hashes of a row. Sorting groups the rows of one payment, in file order.
@@ -126,12 +128,15 @@ impl PaymentFile {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
         let (mut fingerprints, mut errors) = (Vec::new(), Vec::new());
-        let (mut chunks, parser) = self.spawn_parser(|(row, _)| row)?;
+        let (mut chunks, parser) =
+            self.spawn_parser(|(row, origin)| (row, origin.needs_former_fields()))?;
+        let mut needs_former_fields = false;
         while errors.len() <= MAX_ERROR_COUNT
             && let Some(chunk) = chunks.recv().await
         {
             let rows = chunk.map_err(|error| errors.push(format!("{error:#}"))).unwrap_or_default();
-            let rows = rows.into_iter().zip(fingerprints.len()..).collect();
+            needs_former_fields |= rows.iter().any(|&(_, needs_fields)| needs_fields);
+            let rows = rows.into_iter().map(|(row, _)| row).zip(fingerprints.len()..).collect();
             let check_row = |((line, record), index): (Row, usize)| {
                 let result = parse_record(&record)
                     .map(|fields| Fingerprint::compute(&hashers, index, line, &record, &fields));
@@ -160,7 +165,7 @@ impl PaymentFile {
             self.locate_error(line.into(), format_args!("{cause} on line {first_line}"))
         }));
         fail_on_errors(errors)?;
-        Ok(summary)
+        Ok(FileSummary { needs_former_fields, ..summary })
     }
 
     /// Reads the rows from the start.
@@ -275,7 +280,7 @@ impl Fingerprint {
 /// Returns the duplicates, and the line of each conflict with the line that it conflicts with.
 fn find_repetitions(mut fingerprints: Vec<Fingerprint>) -> (FileSummary, Vec<(u32, u32)>) {
     fingerprints.sort_unstable();
-    let mut summary = FileSummary { payment_count: 0, duplicate_indices: Vec::new() };
+    let mut summary = FileSummary::default();
     let mut conflicts = Vec::new();
     for rows in fingerprints.chunk_by(|left, right| left.identity == right.identity) {
         summary.payment_count += 1;

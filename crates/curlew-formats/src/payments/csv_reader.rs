@@ -231,8 +231,13 @@ impl RowConverter {
             });
         }
         let id_cell = row.get_untrimmed(self.indices[0]);
-        if id_cell != record.payment_id {
-            records.push(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() });
+        let marked_id = row.build_marked_cell().filter(|_| self.indices[0] == 0);
+        let padded_id = (id_cell != record.payment_id).then(|| id_cell.to_owned());
+        let with_former_lists = records.first().cloned();
+        for payment_id in marked_id.into_iter().chain(padded_id) {
+            let contents = with_former_lists.iter().chain([record]).cloned();
+            records
+                .extend(contents.map(|it| PaymentRecord { payment_id: payment_id.clone(), ..it }));
         }
         records
     }

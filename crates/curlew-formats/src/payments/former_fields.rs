@@ -1,4 +1,4 @@
-//! The cell by which a converted ISO 20022 payment keeps its former records.
+//! The cell by which a converted payment keeps its former records.
 //!
 //! It is a JSON array with one object for each former record, which maps each differing field to its
 //! current and its former value.
@@ -20,9 +20,6 @@ type Differences = BTreeMap<String, [Value; 2]>;
 
 /// Returns the cell of `record` that is read as `former_records`.
 pub fn format_former_fields(record: &PaymentRecord, former_records: &[PaymentRecord]) -> String {
-    if former_records.is_empty() {
-        return String::new();
-    }
     let current = to_fields(record);
     let differences = Vec::from_iter(former_records.iter().map(to_fields).map(|former| {
         let pairs = current.keys().chain(former.keys()).map(|field| {

@@ -14,7 +14,7 @@ use crate::source::{LineCounter, NOT_UTF8};
 /// The most bytes in a row, separators included.
 const MAX_ROW_BYTES: usize = 1 << 20;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub(crate) const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// The end-of-file mark of DOS.
 const END_MARK: u8 = 0x1A;
@@ -29,6 +29,8 @@ pub(crate) struct Row<'a> {
     /// The unquoted cells, each followed by one ASCII byte.
     text: &'a str,
     cell_ends: &'a [usize],
+    /// What precedes the text of the first cell from a byte order mark on, with any opening quote.
+    marked_prefix: &'a str,
 }
 
 impl<'a> Row<'a> {
@@ -51,6 +53,16 @@ impl<'a> Row<'a> {
         self.get_untrimmed(index).trim()
     }
 
+    /// Returns the first cell as releases up to 0.2.0 read it, if it follows a byte order mark. They kept
+    /// the mark, and so took the quotes after it as text.
+    pub(crate) fn build_marked_cell(self) -> Option<String> {
+        let (prefix, cell) = (self.marked_prefix, self.get_untrimmed(0));
+        (!prefix.is_empty()).then(|| match prefix.ends_with('"') {
+            true => format!("{prefix}{}\"", cell.replace('"', "\"\"")),
+            false => format!("{prefix}{}", cell.trim_end()),
+        })
+    }
+
     pub(crate) fn iter(self) -> impl Iterator<Item = &'a str> {
         (0..self.cell_count()).map(move |index| self.get(index))
     }
@@ -62,6 +74,7 @@ pub(crate) struct RowReader<R> {
     parser: csv_core::Reader,
     buffer: Vec<u8>,
     cell_ends: Vec<usize>,
+    marked_prefix: String,
     lines: LineCounter,
     has_end_mark: bool,
 }
@@ -76,6 +89,7 @@ impl<R: BufRead> RowReader<R> {
             parser,
             buffer,
             cell_ends: Vec::new(),
+            marked_prefix: String::new(),
             lines: LineCounter::default(),
             has_end_mark: false,
         }
@@ -90,14 +104,12 @@ impl<R: BufRead> RowReader<R> {
     pub(crate) fn read_row(&mut self) -> Result<Option<Row<'_>>, InputError> {
         loop {
             self.skip_bytes(|byte| byte == b'\r' || byte == b'\n' || byte == b' ')?;
-            // Each of several concatenated files may start with one.
-            if self.input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-                self.lines.count_bytes(BYTE_ORDER_MARK);
-                self.input.consume(BYTE_ORDER_MARK.len());
-                continue;
-            }
-            if self.input.fill_buf()?.is_empty() {
-                return Ok(None);
+            self.read_marked_prefix()?;
+            match self.input.fill_buf()?.first() {
+                None => return Ok(None),
+                Some(b'\r' | b'\n') => continue,
+                Some(b'"') if !self.marked_prefix.is_empty() => self.marked_prefix.push('"'),
+                Some(_) => {}
             }
             let line = self.lines.get_line();
             let length = match self.read_unquoted_line()? {
@@ -116,8 +128,29 @@ impl<R: BufRead> RowReader<R> {
             let text = str::from_utf8(&self.buffer[..length])
                 .map_err(|_| InputError::new(NOT_UTF8).with_line(line))?;
             let is_multiline = self.lines.get_line() > line + 1;
-            return Ok(Some(Row { line, is_multiline, text, cell_ends: &self.cell_ends }));
+            return Ok(Some(Row {
+                line,
+                is_multiline,
+                text,
+                cell_ends: &self.cell_ends,
+                marked_prefix: &self.marked_prefix,
+            }));
         }
+    }
+
+    /// Moves byte order marks and the spaces after them to `marked_prefix`. Each of several concatenated
+    /// files may start with one.
+    fn read_marked_prefix(&mut self) -> Result<(), InputError> {
+        self.marked_prefix.clear();
+        while self.marked_prefix.len() < MAX_ROW_BYTES {
+            let input = self.input.fill_buf()?;
+            let mut parts = [BYTE_ORDER_MARK, " "].into_iter();
+            let Some(part) = parts.find(|part| input.starts_with(part.as_bytes())) else { break };
+            self.marked_prefix += part;
+            self.lines.count_bytes(part.as_bytes());
+            self.input.consume(part.len());
+        }
+        Ok(())
     }
 
     /// Does the work of [`Self::read_cells`] faster if the whole line is buffered and

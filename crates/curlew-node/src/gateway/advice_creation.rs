@@ -117,13 +117,22 @@ async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults
                     create_unavailable_error("the gateway's index lacks the payment so far")
                 })?;
                 let content_key = payment.find_content_key(&backend.keys, row.content_tag);
-                content_key.ok_or(BackendError::Conflict { index: 0 })?;
+                content_key.ok_or_else(|| explain_conflict(backend, payment, &row))?;
                 position.clone().map(|_| row)
             },
         ));
         if is_complete || !wait.wait_for_change().await {
             return Ok(results);
         }
+    }
+}
+
+/// Returns why no key of the gateway gives `payment` the content tag of `row`.
+fn explain_conflict(backend: &Backend, payment: &TaggedPayment, row: &PaymentRow) -> BackendError {
+    match backend.keys.find_session_key(&backend.driver.get_network(), backend.member, row.session)
+    {
+        Ok(None) if row.settlement_date == payment.payment.settlement_date => BackendError::LostKey,
+        _ => BackendError::Conflict { index: 0 },
     }
 }
 

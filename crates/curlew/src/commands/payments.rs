@@ -139,17 +139,18 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
         }
         Ok(())
     });
-    report_duplicates(&file, &summary.await?);
-    let column_count = match has_references.into_inner() {
-        true => PAYMENT_COLUMNS.len() + 1 + usize::from(has_former_records(&file).await?),
-        false => PAYMENT_COLUMNS.len(),
+    let summary = summary.await?;
+    report_duplicates(&file, &summary);
+    let column_count = match summary.needs_former_fields {
+        true => CONVERTED_COLUMNS.len(),
+        false => PAYMENT_COLUMNS.len() + usize::from(has_references.into_inner()),
     };
     let mut writer = RowWriter::open_stdout(format, &CONVERTED_COLUMNS[..column_count])?;
     let mut chunks = file.read_chunks_with_origins()?;
     while let Some(rows) = chunks.recv().await.transpose()? {
         file.ensure_unchanged()?;
         for ((line, record), origin) in rows {
-            let former_fields = match column_count == CONVERTED_COLUMNS.len() {
+            let former_fields = match origin.needs_former_fields() {
                 true => format_former_fields(&record, &origin.former_records),
                 false => String::new(),
             };
@@ -164,15 +165,6 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
         }
     }
     Ok(writer.finish()?)
-}
-
-async fn has_former_records(file: &PaymentFile) -> anyhow::Result<bool> {
-    let (mut chunks, mut has_records) = (file.read_chunks_with_origins()?, false);
-    // All reads share one file offset, so this parser must end before the next one starts.
-    while let Some(payments) = chunks.recv().await.transpose()? {
-        has_records |= payments.iter().any(|(_, origin)| !origin.former_records.is_empty());
-    }
-    Ok(has_records)
 }
 
 static CONVERTED_COLUMNS: LazyLock<Vec<&str>> =

@@ -28,8 +28,8 @@ struct Candidate {
 enum Agreement {
     /// No payment, or another one.
     None,
-    /// The content tag, which covers no address line, but not the commitment.
-    ContentTag,
+    /// Too little to confirm the record, and too much to accept it under another id.
+    Partial,
     /// All that can be compared.
     Complete,
 }
@@ -64,7 +64,7 @@ impl PaymentFile {
                 let ids = match agreement? {
                     Agreement::Complete => &mut former_ids,
                     // The gateway decides under the former id, so the payment is not accepted twice.
-                    Agreement::ContentTag if current_id != former_record.payment_id => {
+                    Agreement::Partial if current_id != former_record.payment_id => {
                         &mut partial_ids
                     }
                     _ => continue,
@@ -139,10 +139,17 @@ async fn compare_contents(
     create_advices: impl AsyncFn(&[&PaymentRecord]) -> AdviceResults,
 ) -> Result<Vec<Result<Agreement, Problem>>, ClientError> {
     let advices = create_all_advices(records, create_advices).await?;
-    Ok(Vec::from_iter(advices.into_iter().map(|advice| {
+    Ok(Vec::from_iter(advices.into_iter().zip(records).map(|(advice, record)| {
         advice.map(|_| Agreement::Complete).or_else(|problem| match problem.kind {
+            // Only distinct ISO 20022 payments can have one former id.
+            ProblemKind::PaymentConflict
+                if record.message_references.is_empty()
+                    || problem.field.as_deref() == Some(Problem::LOST_KEYS_FIELD) =>
+            {
+                Ok(Agreement::Partial)
+            }
             ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(Agreement::None),
-            ProblemKind::AdviceMismatch => Ok(Agreement::ContentTag),
+            ProblemKind::AdviceMismatch => Ok(Agreement::Partial),
             ProblemKind::VerdictPending | ProblemKind::WrittenOff => Ok(Agreement::Complete),
             _ if problem.is_verdict_unavailable() => Ok(Agreement::Complete),
             _ => Err(problem),
@@ -176,8 +183,11 @@ mod tests {
 
     #[tokio::test]
     async fn comparison_repeats_the_payments_that_a_request_had_no_time_for() {
-        let records = ["equal", "other", "equal"]
-            .map(|id| PaymentRecord { payment_id: id.into(), ..PaymentRecord::default() });
+        let records = ["equal", "other", "equal"].map(|id| PaymentRecord {
+            payment_id: id.into(),
+            message_references: "M-1".into(),
+            ..PaymentRecord::default()
+        });
         let create_first_advice = async |records: &[&PaymentRecord]| {
             let kinds =
                 records.iter().enumerate().map(|(index, it)| match (index, &*it.payment_id) {

@@ -150,3 +150,53 @@ async fn payment_that_is_pending_under_its_former_id_gets_no_second_id() {
         "both ids were submitted"
     );
 }
+
+#[test]
+fn payment_keeps_its_former_id_after_a_byte_order_mark_or_the_loss_of_its_key() {
+    let (cluster, _ports) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "former");
+    cluster.run_command("cluster up").expect_success();
+    let submit_row = |id_cell: &str, amount: u8| {
+        cluster
+            .write_payments("p.csv", &[format!("{id_cell},m01,m02,D,C,{amount},EUR,2027-01-07")]);
+        cluster.run_command("submit p.csv --wait")
+    };
+    // Inside quotes the mark is part of the id, as it was anywhere in release 0.2.0.
+    for (former_cell, cell) in [
+        ("\"\u{feff}a\"", "\u{feff}a"),
+        ("\"\u{feff} b\"", "\u{feff} b "),
+        ("\"\u{feff}\"\"c\"\"\"", "\u{feff}\"c\""),
+    ] {
+        let expected = submit_row(former_cell, 7).expect_rows()[0]["position"].take();
+        submit_row(cell, 8).expect_error(&["line 2", "other content"]);
+        assert_eq!(submit_row(cell, 7).expect_rows()[0]["position"], expected);
+        let table = cluster.run_offline("validate p.csv --output csv").expect_success();
+        cluster.write_file("converted.csv", table);
+        assert_eq!(
+            cluster.run_command("submit converted.csv").expect_rows()[0]["position"],
+            expected
+        );
+    }
+
+    cluster.run_command("gateway rotate-key m01").expect_success();
+    submit_row("PAY/28/1", 20).expect_success();
+    cluster.run_command("gateway rotate-key m01").expect_success();
+    cluster.run_command("cluster stop m01").expect_success();
+    let config_file = "cluster/nodes/m01/config.toml";
+    let config = std::fs::read_to_string(cluster.get_path(config_file)).unwrap();
+    cluster.write_file(config_file, config.replace("former_key_files", "# "));
+    let error = cluster.run_command("cluster start m01").stderr;
+    let lost_key = &error.split_once("former key ").expect(&error).1[..64];
+    let setting = format!("lost_keys = [\"{lost_key}\"] # ");
+    cluster.write_file(config_file, config.replace("former_key_files", &setting));
+    cluster.run_command("cluster start m01").expect_success();
+    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
+    let submit_message = |date| {
+        let message = text.split_inclusive("</FIToFICstmrCdtTrf>").nth(1).unwrap();
+        cluster
+            .write_file("p.xml", message.replace("PAY/27", "PAY/28").replace("2027-01-07", date));
+        cluster.run_command(&format!("submit p.xml --member-codes {DIRECTORY}/members.csv"))
+    };
+    submit_message("2027-01-07").expect_error(&["other content"]);
+    // The date is public, so it shows another payment without the key.
+    assert_eq!(submit_message("2027-01-08").expect_rows()[0]["payment_id"], "PAY%2F28/1");
+}
