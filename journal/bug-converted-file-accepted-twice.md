@@ -13,4 +13,4 @@ The conversion of release 0.2.0 also split a listed value at `;` or `|`. That fo
 
 **Test.** `converted_payment_with_an_escaped_id_keeps_its_position` was an expected failure. The script exits with 0.
 
-**Cost.** One more column in a file that has such a payment, and `validate` reads an ISO 20022 file three times instead of twice.
+**Cost.** One more column in a file that has such a payment.

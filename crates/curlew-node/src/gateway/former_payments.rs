@@ -21,6 +21,9 @@ const FETCH_CONCURRENCY: usize = 8;
 /// How long a request waits for commitments that only repetitions without address lines need.
 const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The same for a gateway that is not ready, and so may reach no ledger node.
+const OUTAGE_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A payment of the request that matches the content tag of an earlier release.
 struct Repetition {
     /// The index in the request.
@@ -41,7 +44,8 @@ pub(super) async fn check_address_lines(
         return Ok(());
     }
     let batches = find_repetitions(backend, payments).await?;
-    let deadline = Instant::now() + OPTIONAL_FETCH_TIMEOUT;
+    let deadline = Instant::now()
+        + backend.get_policy().map_or(OUTAGE_FETCH_TIMEOUT, |_| OPTIONAL_FETCH_TIMEOUT);
     let comparisons = Vec::from_iter(
         batches.into_iter().map(|it| find_conflict(backend, payments, it, deadline)),
     );
@@ -117,7 +121,6 @@ async fn find_conflict(
     let (policy, leaves) = match has_lines {
         true => loading.await?,
         // Every party of these repetitions was screened, so an outage must not withhold their results.
-        false if backend.get_policy().is_err() => return Ok(None),
         false => match timeout_at(deadline, loading).await {
             Ok(Ok(loaded)) => loaded,
             _ => return Ok(None),
