@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 use curlew::cluster::{Node, Role};
 use curlew_crypto::SoftwareKeystore;
 use curlew_faults::disk::{copy_directory, list_files};
+use curlew_messages::AuditorId;
 use curlew_messages::maintenance::TOTALS_START;
-use curlew_store::{RowStatus, inspect_vault};
+use curlew_store::{RowStatus, ShareStore, inspect_vault};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -123,12 +124,33 @@ fn read_shares(auditor: &Node) -> Option<Vec<(u64, u64)>> {
     Some(shares)
 }
 
+fn create_backup(auditor: &Node, backup_directory: &Path) {
+    auditor.pid_file().send_signal(Signal::STOP).unwrap();
+    // The signal is asynchronous, so a file can still be removed during the first attempt.
+    wait_until("the backup is complete", || {
+        copy_directory(&auditor.data_directory(), backup_directory).ok()
+    });
+    auditor.pid_file().send_signal(Signal::CONT).unwrap();
+}
+
+/// Returns whether the intake log of `auditor` has no batch that a restart would insert again.
+fn has_empty_intake_log(auditor: &Node) -> bool {
+    let backup = tempfile::tempdir().unwrap();
+    create_backup(auditor, backup.path());
+    let keystore = SoftwareKeystore::open(&auditor.directory.join("node.key")).unwrap();
+    ShareStore::open(backup.path().join("shares"), &keystore, AuditorId(0))
+        .is_ok_and(|(_, recovery)| recovery.open_items.is_empty())
+}
+
 /// A cluster of 7 auditors, each of which therefore holds every payment.
 struct Sweep {
     cluster: TestCluster,
     auditors: Vec<Node>,
     /// Payment `index` has the creditor `C{index}`.
     positions: Vec<u64>,
+    /// Whether each round has one case, and some payments that only the vault holds. A repair gives all 7
+    /// auditors new shares, so it would hide the unnoticed loss of a second case.
+    isolates_cases: bool,
 }
 
 impl Sweep {
@@ -158,6 +180,11 @@ impl Sweep {
             self.positions.iter().all(|&position| position < end).then_some(())
         });
         self.cluster.run_command("schedule set --checkpoint-interval 1h").expect_success();
+        // A job raises the vault's height, by which the disk counter recognizes an earlier backup.
+        wait_until("no checkpoint is running", || {
+            let status = self.cluster.run_command("status").expect_json();
+            (!self.isolates_cases || status["checkpoints"]["running_attempt"] == 0).then_some(())
+        });
     }
 
     /// Applies each of `cases` to another auditor, and returns whether all of them had their file.
@@ -166,15 +193,13 @@ impl Sweep {
         let nodes = Vec::from_iter(auditors.take(cases.len()).cloned());
         let backups = tempfile::tempdir_in(self.cluster.get_path("")).unwrap();
         for node in &nodes {
-            node.pid_file().send_signal(Signal::STOP).unwrap();
-            // The signal is asynchronous, so a file can still be removed during the first attempt.
-            wait_until("the backup is complete", || {
-                copy_directory(&node.data_directory(), &backups.path().join(&node.name)).ok()
-            });
-            node.pid_file().send_signal(Signal::CONT).unwrap();
+            create_backup(node, &backups.path().join(&node.name));
         }
         self.submit_payments();
         self.wait_for_shares(&[]);
+        if self.isolates_cases {
+            wait_until("the intake log is empty", || has_empty_intake_log(&nodes[0]).then_some(()));
+        }
         // These shares are still in the intake log at the kill, unless a round has just archived them.
         self.submit_payments();
         nodes.iter().for_each(|node| node.pid_file().send_signal(Signal::KILL).unwrap());
@@ -206,17 +231,16 @@ impl Sweep {
     }
 }
 
-#[test]
-fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
+fn run_sweep(cases: &[Case], cases_per_round: usize) {
     let cluster = TestCluster::start(1);
     // A node has the file `roster` only after a change of the roster.
     cluster.run_command("member add --wait").expect_success();
     let auditors = list_nodes(&cluster, Role::Auditor);
-    let mut sweep = Sweep { cluster, auditors, positions: Vec::new() };
+    let mut sweep =
+        Sweep { cluster, auditors, positions: Vec::new(), isolates_cases: cases_per_round == 1 };
     sweep.submit_payments();
     sweep.run_checkpoint();
-    let cases = list_cases();
-    let rounds = Vec::from_iter(cases.chunks(CASES_PER_ROUND).enumerate());
+    let rounds = Vec::from_iter(cases.chunks(cases_per_round).enumerate());
     for rounds in rounds.chunks(ROUNDS_PER_REAUDIT) {
         for &(round_index, cases) in rounds {
             wait_until(&format!("the files of {cases:?} exist"), || {
@@ -226,4 +250,17 @@ fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
         sweep.check_reaudit();
     }
     sweep.run_checkpoint();
+}
+
+#[test]
+fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
+    run_sweep(&list_cases(), CASES_PER_ROUND);
+}
+
+/// Every file of an old vault is valid and agrees with the others, and its height is current. Only the
+/// comparison of share digests with the ledger shows that it lacks payments.
+#[test]
+fn old_copy_of_a_vault_is_repaired_without_another_fault() {
+    let faults = [Fault::Rollback, Fault::Overlay];
+    run_sweep(&faults.map(|fault| Case::Directory(fault, "shares/vault")), 1);
 }
