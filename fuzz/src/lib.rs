@@ -4,6 +4,7 @@
 
 mod allocator;
 pub mod files;
+pub mod jobs;
 pub mod ledger;
 pub mod maintenance;
 pub mod nodes;
@@ -13,6 +14,7 @@ mod recording;
 pub mod rules;
 pub mod storage;
 pub mod streams;
+pub mod vault;
 
 /// A target's name, its check, and a function that creates inputs which the check accepts.
 pub type Target = (&'static str, fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
@@ -34,6 +36,7 @@ pub const TARGETS: &[Target] = &[
         maintenance::check_maintenance_certificate,
         maintenance::create_maintenance_certificate_seeds,
     ),
+    ("job_messages", jobs::check_job_messages, jobs::create_job_messages_seeds),
     ("genesis", protocol::check_genesis, protocol::create_genesis_seeds),
     ("share", proof::check_share, proof::create_share_seeds),
     ("holding", proof::check_holding, proof::create_holding_seeds),
@@ -47,6 +50,7 @@ pub const TARGETS: &[Target] = &[
     ("client_lines", streams::check_client_lines, streams::create_client_lines_seeds),
     ("payment_json", streams::check_payment_json, streams::create_payment_json_seeds),
     ("share_store", storage::check_share_store, storage::create_share_store_seeds),
+    ("vault_files", vault::check_vault_files, vault::create_vault_files_seeds),
     (
         "consensus_archive",
         storage::check_consensus_archive,

@@ -78,7 +78,7 @@ fn run_jobs(config: Config) -> Simulation {
     simulation
 }
 
-fn count_ended_jobs(simulation: &Simulation) -> usize {
+pub(crate) fn count_ended_jobs(simulation: &Simulation) -> usize {
     let events = simulation.list_maintenance_events();
     events.filter(|event| matches!(event, MaintenanceEvent::JobEnded(_))).count()
 }

@@ -20,10 +20,10 @@ use crate::check_round_trips;
 const ITEM_COUNT: u64 = 6;
 
 /// The files of a directory, by relative path in ascending order.
-struct Image(Vec<(PathBuf, Vec<u8>)>);
+pub(crate) struct Image(pub(crate) Vec<(PathBuf, Vec<u8>)>);
 
 impl Image {
-    fn read(root: &Path) -> Self {
+    pub(crate) fn read(root: &Path) -> Self {
         let (mut files, mut paths) = (Vec::new(), vec![root.to_owned()]);
         while let Some(path) = paths.pop() {
             if path.is_dir() {
@@ -38,7 +38,7 @@ impl Image {
 
     /// Writes a copy with the corruption in `edits`. Each 6 bytes are a file index, an operation, an
     /// offset and an operand. Checksums and tags reject whole random files too early.
-    fn write_corrupt_copy(&self, edits: &[u8]) -> TempDir {
+    pub(crate) fn write_corrupt_copy(&self, edits: &[u8]) -> TempDir {
         let mut files = self.0.clone();
         for &[file_index, operation, a, b, c, d] in edits.as_chunks().0 {
             let content = &mut files[usize::from(file_index) % self.0.len()].1;
@@ -62,7 +62,7 @@ impl Image {
     }
 
     /// For each file, an edit that changes nothing.
-    fn create_seeds(&self) -> Vec<Vec<u8>> {
+    pub(crate) fn create_seeds(&self) -> Vec<Vec<u8>> {
         (0..self.0.len() as u8).map(|file_index| vec![file_index, 3, 0, 0x20, 0, 0]).collect()
     }
 }
@@ -71,7 +71,7 @@ fn create_item(key: u64) -> Vec<u8> {
     vec![key as u8; 40 * key as usize]
 }
 
-fn create_keystore() -> SoftwareKeystore {
+pub(crate) fn create_keystore() -> SoftwareKeystore {
     SoftwareKeystore::from_seed(&Secret::from([1; 32]))
 }
 
