@@ -230,6 +230,25 @@ fn votes_that_precede_the_acceptance_count_after_their_holders_have_lost_their_d
     assert_clean(simulation);
 }
 
+#[test]
+fn resubmitted_payment_gets_its_verdict_after_a_restart_of_its_gateway_in_a_stall() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        let (payment, _) = accept_without_verdict(&mut simulation);
+        simulation.begin_fault(Fault::LedgerStall);
+        if is_restarted {
+            let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+            simulation.end_fault(crash);
+            simulation.resubmit_payment(payment);
+        }
+        deliver_all_frames(&mut simulation);
+        let has_verdict = simulation.run_until(TIMEOUT_MS, |it| {
+            it.get_state(payment).is_some_and(|state| state.get_outcome().is_some())
+        });
+        assert!(has_verdict, "no verdict with is_restarted = {is_restarted}");
+    }
+}
+
 /// Returns whether batch 41 closes while `down_count` of 12 ledger nodes are down, if only one witness
 /// has receipted it and 4 holders lose their disks before the ledger has their acknowledgements.
 fn is_closed_after_single_receipt(seed: u64, down_count: u8) -> bool {

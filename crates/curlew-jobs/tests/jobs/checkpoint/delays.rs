@@ -185,9 +185,8 @@ fn uniformly_slow_links_fail_no_computation() {
 #[test]
 fn outliers_of_three_seconds_on_all_links_stall_no_checkpoint() {
     // Outliers that fall on one member's links look like a late liar, whose attempt must fail.
-    crate::support::sweep_seeds(&[0, 1, 2, 3], |seed| {
-        assert!(count_failed_computations(seed, 0, 150) <= 3);
-    });
+    let counts = [0, 1, 2, 3].map(|seed| count_failed_computations(seed, 0, 150));
+    assert!(counts.iter().sum::<usize>() <= 3, "the failed computations by seed are {counts:?}");
 }
 
 #[test]

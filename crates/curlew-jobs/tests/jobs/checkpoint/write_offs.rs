@@ -215,6 +215,7 @@ fn payment_is_not_lost_while_holders_with_recorded_disk_faults_are_absent() {
         simulation.run_for(3000);
         assert_eq!(simulation.list_maintenance_events().filter_map(|it| it.get_loss()).count(), 4);
         let outage = crash_auditors(simulation, &faulty);
+        harness.run_for(70_000);
         harness.wait_until(|it| {
             let Blockage { lost, waiting, .. } = it.simulation.get_status().blockage;
             lost.contains(&1) || waiting.contains(&1)

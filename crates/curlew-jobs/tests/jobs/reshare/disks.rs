@@ -163,8 +163,9 @@ fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
         let mut rows = simulation.list_rows();
         rows.retain(|&position, rows| {
             let generations = || rows.iter().map(|(_, row)| row.info.generation);
-            position <= 30
-                && generations().filter(|&it| Some(it) == generations().max()).count() >= 4
+            let latest = generations().max();
+            let share_count = generations().filter(|&it| Some(it) == latest).count();
+            position <= 30 && (latest <= Some(height) || share_count >= 4)
         });
         assert!(rows.contains_key(&1));
         assert_rows_move(&mut network, rows.into_keys(), height);
