@@ -22,8 +22,10 @@ The first version missed the last row: seed 52179 with `--pruning` reported a fa
 
 **Real processes.** The scripts of K1, F32, F33, K6a, K7 and F34 pass with their variants, and so does that of a backup from before the upgrade.
 15 power losses and 60 kills under load and refreshes reported no loss. The test target `auditor_files` now runs 57 faults of files and directories on one cluster.
-It also passes with the comparison of digests disabled, with or without checkpoints during a repair, so it does not guard that comparison. The cause is not traced; the other checks,
-or the repair of the second auditor of a round, may restore the rows.
+It also passed with the comparison of digests disabled. Each round applies two cases, and in a cluster of 7 the repair of one gives every auditor new shares. Both cases that
+need the comparison, an old copy of the whole vault in place of it or over it, shared their round with one that another check notices.
+`old_copy_of_a_vault_is_repaired_without_another_fault` runs them alone, once the intake log no longer has the payments; each failed with the comparison disabled.
+All 57 cases also passed alone, in one run that CI does not repeat.
 
 **Cost.** One SHA-256 for each position on a ledger node and two for each share on an auditor, about 10 more bytes for each auditor in the event, and one more write of the root
 when a job moves a batch that is still in the intake log. None was measured. An open batch has format version 2.

@@ -95,7 +95,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | **open** | Not run again; it needs that emulator. |
 | M37 | Commands with one operator key closed each other's connections. | fixed | [concurrent commands](bug-concurrent-commands.md) |
 | M37 | The unit of a retired auditor keeps restarting if it is started again. | outside | The guide says to disable it, and each start names the cause. |
-| M42, A37 | Gaps in the tests, such as torn blocks, colluding liars in random runs, and fuzzing of job messages and vault files. | **open** | Those three remain. The others were not checked. |
+| M42, A37 | Gaps in the tests, such as torn blocks, colluding liars in random runs, and fuzzing of job messages and vault files. | **open** | Job messages and vault files [have fuzz targets](job-and-vault-fuzzing.md). The other two remain. The others were not checked. |
 | A2 | A block result could exceed the bound of its decoders. | fixed | [result size](bug-result-size.md) |
 | A4 | A cheating member could keep a batch open for ever. | fixed | [batch open for ever](bug-batch-open-for-ever.md) |
 | A12 | Two firms that withhold acknowledgements from one member cut its rate. | outside | The promise covers one lying auditor. |

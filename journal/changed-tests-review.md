@@ -1,0 +1,30 @@
+# Review of the tests that changed with the fixes
+
+A model that wrote none of the changes compared each test with its earlier form. The review covers those that
+[the earlier one](bug-weakened-tests.md) left unread, and every change of an existing test from 0586695 to e1ebc59.
+
+| test | was the old check wrong? | judgement |
+| --- | --- | --- |
+| `statement_order.rs` | Its premise ended: a result now closes its connection, so no client had an older one. | As strict, with the same steps and results. The second status request removes the test's race with the GOAWAY frame. |
+| two liars: `two_liars_that_get_an_honest_holder_evicted_...`, `omission_of_an_honest_holder_...` | Yes. They required the refresh to stall. | Stricter. They still require one failed tag without a move, and then 7 correct shares. |
+| quotas: `client_cannot_fill_the_disks_...` | Yes. It measured one node's admission, and the quota is in the mempool. | As strict: the same 110 GB a day, now through all 12 nodes. |
+| withholders: the payment after the last fault | Yes. Any two withholders waived it. | Stricter. |
+| withholders: `removal_that_would_let_one_withholder_...` | No. | Its input and assertion are unchanged. It passes because the removal is refused; a forced one became an expected failure. |
+| the `open-batch` fixture | Yes. It required the refusal of a stalled checkpoint, which was the bug. | As strict: two kinds of work are still refused, and so is a checkpoint that can succeed. |
+| `lose_segment_files` | Yes. It spared the last honest copy. | Stricter. A copy returns only beyond the fault bound, after the last fault, and every honest node must regain every segment. |
+| `outliers_of_three_seconds_...` | No failure at all is wrong: 2 of 24 seeds had one, and none had more. | 3 on each seed would pass if every run failed an attempt. **Tightened** to 3 on the four seeds together. |
+| `payment_is_not_lost_while_holders_with_recorded_disk_faults_are_absent` | It did not require the ledger to have classified the payment. | Weaker: it no longer kept the holders absent for 70 s. **Restored**; it does both. |
+| `verdict_arrives_in_a_stall_after_a_restart_...` | No. | Weaker: it lost the resubmission, and the restart after the stall's start. **Restored** as `resubmitted_payment_gets_its_verdict_...`. |
+| `old_disk_keeps_its_shares_whichever_losses_...` | Yes. It discarded 4 shares of a row that had moved. | Weaker: it excused any row with under 4 shares, also if an auditor had erased them. **Tightened** to rows that have moved. |
+| `lost_acknowledgements.rs` | Yes. Its reports were ones that no honest witness sends any more. | As strict. The earlier order of events has its own test, for 1 to 3 losses. There the batch stays open while 3 of 7 witnesses are down. |
+| `variant_keys_do_not_change_a_commitment_...` | Its premise ended: a new commitment binds the party fields, which one of its two payments lacks. | As strict for the share hashes, where the keys are. |
+| `commitment_leaf_and_shares_are_stable` | The format changed. | As strict. Both earlier commitments must still open. |
+| `five_holders.rs`, `advice.rs`, `advice_log/tests.rs`, `totals.rs`, the closing of batch 41, the checker's verdict timeout | No. | Stricter: more cases, a shorter timeout or one exemption less. The advice log's test now records the acknowledgement that the fix added. |
+| `balances.rs` | Yes. The reader alone cannot tell a sign under an unknown title. | As strict: `totals.rs` requires the command to refuse what the reader passes on. |
+| `full_cache_keeps_the_expired_positions_...` | The record became a cache of the history. | As strict: it compares the whole content. |
+| `check_random_certificate` | Yes. It read one process's coverage and asked another. | As strict. |
+| `array_is_queued_atomically_...` | No. | The fixed case pauses the coordinator for at most 15 s. The longer pause remains an expected failure. |
+| `refusal_of_an_early_statement_outlasts_its_reason_...` | Yes. It required a delayed copy to be accepted. | Stricter. |
+| `payment_of_an_earlier_release_conflicts_with_other_address_lines` | Yes. The simulator does not run that comparison. | As strict, on real processes. |
+
+The other changes only removed `should_panic`, or followed a new field or variant. The system passes the four restored or tightened tests.
