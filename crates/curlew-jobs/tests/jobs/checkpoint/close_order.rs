@@ -2,10 +2,13 @@
 
 use curlew_api::RefusalReason;
 use curlew_messages::codec;
-use curlew_messages::maintenance::Motion;
-use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::day::{Group, TimeAttestation, WallTime};
+use curlew_messages::maintenance::{MaintenanceEvent, Motion};
 use curlew_messages::message::Message;
-use curlew_sim::Config;
+use curlew_rules::MemberId;
+use curlew_sim::{Config, Simulation};
 
 use super::days::{find_refusal, get_date, get_group, list_conservations};
 use super::harness::*;
@@ -102,4 +105,105 @@ fn upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_futu
     harness.run_for(2000);
     let refusals = [0, 2].map(|offset| find_refusal(&mut harness, get_group(0, offset)));
     assert_eq!(refusals, [Some(RefusalReason::DayClosed), None]);
+}
+
+/// Starts the revised rules on the attested date [`DATE`].
+fn upgrade_network(harness: &mut Harness) {
+    harness.simulation.activate_revised_rules();
+    attest_date(harness, 0);
+}
+
+fn attest_date(harness: &mut Harness, offset: u16) {
+    harness.simulation.attest_time(WallTime::from_date(get_date(offset), 0));
+    harness.run_for(2000);
+}
+
+#[test]
+fn date_closed_in_advance_cuts_off_no_earlier_date_and_breaks_no_comparison() {
+    // Release 0.2.0 could close tomorrow, and 0.1.0 any date.
+    for closed_offset in [1, 3] {
+        let mut config = Config { has_revised_rules: false, ..create_config(1, 7) };
+        config.day_windows.as_mut().unwrap().past_day_count = None;
+        let mut harness = Harness::start(config);
+        harness.close_day(get_date(closed_offset));
+        upgrade_network(&mut harness);
+        let [previous, next] = [closed_offset - 1, closed_offset + 1];
+        for offset in 0..=next {
+            attest_date(&mut harness, offset);
+            assert_eq!(find_refusal(&mut harness, get_group(0, previous)), None, "offset {offset}");
+        }
+        harness.state_balances(&[harness.create_statement(get_group(2, next), 8)]);
+        request_close(&mut harness, next);
+        let refusal = find_refusal(&mut harness, get_group(0, previous));
+        assert_eq!(refusal, Some(RefusalReason::DayCutOff));
+        harness.state_balances(&[harness.create_statement(get_group(2, previous), 7)]);
+        request_close(&mut harness, previous);
+        let verdict = harness.wait_for_close(get_date(next))[&get_group(2, next)];
+        assert_eq!((verdict.conservation, verdict.unverified.is_set()), (Some(false), false));
+    }
+}
+
+/// Closes the date of `group` with a statement, and returns its conservation and whether that is marked.
+fn close_with_balance(harness: &mut Harness, group: Group, opening_balance: i128) -> (bool, bool) {
+    harness.state_balances(&[harness.create_statement(group, opening_balance)]);
+    let verdict = harness.close_day(group.date)[&group];
+    (verdict.conservation.unwrap(), verdict.unverified.is_set())
+}
+
+#[test]
+fn balance_of_a_date_closed_in_advance_is_no_predecessor_after_an_earlier_close() {
+    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    close_with_balance(&mut harness, get_group(1, 1), 0);
+    upgrade_network(&mut harness);
+    harness.pay([(get_group(0, 0), 1, 100)]);
+    assert_eq!(close_with_balance(&mut harness, get_group(1, 0), 0), (true, false));
+    attest_date(&mut harness, 3);
+    // The plaintext evaluation would compare with the outdated balance.
+    harness.evaluator = Default::default();
+    assert_eq!(close_with_balance(&mut harness, get_group(1, 2), 100), (true, true));
+    assert_eq!(close_with_balance(&mut harness, get_group(1, 3), 101), (false, false));
+}
+
+#[test]
+fn pending_close_of_a_future_date_is_not_compared_across_an_open_date() {
+    let mut config = Config { has_revised_rules: false, ..create_config(1, 7) };
+    config.day_windows.as_mut().unwrap().statement_window_ms = 30_000;
+    let mut harness = Harness::start(config);
+    close_with_balance(&mut harness, get_group(1, 0), 0);
+    harness.pay([(get_group(0, 1), 1, 100), (get_group(0, 2), 1, 100)]);
+    harness.state_balances(&[harness.create_statement(get_group(1, 2), 100)]);
+    request_close(&mut harness, 2);
+    for firm in (0..7).map(FirmId) {
+        let body =
+            EntryBody::Time(TimeAttestation { firm, time: WallTime::from_date(get_date(1), 0) });
+        harness.simulation.add_entry(harness.simulation.fixture().sign_entry(body));
+    }
+    harness.run_for(1000);
+    harness.simulation.activate_revised_rules();
+    harness.run_for(2000);
+    assert_eq!(find_refusal(&mut harness, get_group(0, 1)), None);
+    let find_verdict = |simulation: &Simulation| {
+        simulation.list_maintenance_events().find_map(|event| match event {
+            MaintenanceEvent::Checkpointed(it) if it.report.closed_date == Some(get_date(2)) => {
+                it.report.verdicts.iter().find(|it| it.group == get_group(1, 2)).copied()
+            }
+            _ => None,
+        })
+    };
+    // The harness's plaintext evaluation would compare with the first date.
+    harness.simulation.run_for(40_000);
+    let verdict = find_verdict(&harness.simulation).unwrap();
+    assert_eq!((verdict.conservation, verdict.unverified.is_set()), (Some(true), true));
+}
+
+#[test]
+fn member_joins_before_a_date_closed_in_advance() {
+    let config = Config { has_revised_rules: false, spare_member_count: 1, ..create_config(1, 7) };
+    let mut harness = Harness::start(config);
+    harness.close_day(get_date(365));
+    upgrade_network(&mut harness);
+    harness.simulation.approve_motion(&harness.simulation.create_admission(MemberId(3), None));
+    harness.run_for(5000);
+    assert_eq!(find_refusal(&mut harness, get_group(3, 0)), None);
+    assert_eq!(harness.close_day(DATE).len(), 4);
 }

@@ -3,7 +3,8 @@
 //! An opening balance is compared with the previous closing balance, so no earlier date may gain a
 //! payment or a statement once a date has its verdicts.
 
-use curlew_messages::maintenance::day::{DayEvent, Phase};
+use curlew_messages::maintenance::checkpoint::Predecessor;
+use curlew_messages::maintenance::day::{DayEvent, Group};
 use curlew_rules::SettlementDate;
 
 use super::Days;
@@ -13,6 +14,7 @@ impl Days {
     /// Cuts off every date before the latest one whose close is requested, and closes those without
     /// transactions. No member can then add a date that the close waits for.
     pub(super) fn cut_off_preceding_dates(&mut self, context: &mut Context<'_>) {
+        self.record_premature_closes();
         let Some(last_date) = self.find_last_closing_date() else { return };
         if Some(last_date) > self.calendar.cut_off_date {
             for &date in self.list_dates().range(..last_date) {
@@ -27,17 +29,51 @@ impl Days {
         }
     }
 
-    /// Returns the latest date that is closed or whose close is requested. Release 0.1.0 could close any
-    /// future date, which counts only from the day before it.
+    /// Whether `date` is closed, or its close is requested.
+    pub(super) fn has_close_request(&self, date: SettlementDate) -> bool {
+        self.calendar.get_phase(date).is_some()
+            && self.progress.get(&date).is_none_or(|it| it.is_close_requested)
+    }
+
+    /// Release 0.1.0 could close any future date, and 0.2.0 tomorrow, while the earlier dates stayed open.
+    fn record_premature_closes(&mut self) {
+        let (None, Some(time)) = (&self.premature_closes, self.clock.time) else { return };
+        let first_unclosed_date = (time.to_date().0..u16::MAX)
+            .map(SettlementDate)
+            .find(|&date| !self.has_close_request(date))
+            .unwrap_or(SettlementDate(u16::MAX));
+        let dates = self.calendar.phases.range(first_unclosed_date..).map(|(&date, _)| date);
+        self.premature_closes = Some(dates.filter(|&date| self.has_close_request(date)).collect());
+    }
+
+    fn is_premature_close(&self, date: SettlementDate) -> bool {
+        self.premature_closes.as_ref().is_some_and(|dates| dates.contains(&date))
+    }
+
+    /// Returns the latest date whose close cuts off the earlier ones.
     fn find_last_closing_date(&self) -> Option<SettlementDate> {
-        let tomorrow = match self.clock.time {
-            Some(time) => SettlementDate(time.to_date().0.saturating_add(1)),
-            None if self.clock.has_attestations() => return None,
-            None => return self.list_closing_dates().last(),
-        };
-        let is_requested = |date| self.progress.get(date).is_some_and(|it| it.is_close_requested);
-        let mut phases = self.calendar.phases.range(..=tomorrow);
-        phases.rfind(|(date, phase)| **phase == Phase::Closed || is_requested(date)).map(|it| *it.0)
+        let mut dates = self.calendar.phases.keys().copied();
+        match self.clock.time {
+            Some(_) => {
+                dates.rfind(|&it| self.has_close_request(it) && !self.is_premature_close(it))
+            }
+            None if self.clock.has_attestations() => None,
+            None => self.list_closing_dates().last(),
+        }
+    }
+
+    /// Returns what the opening balance of `group` is compared with. The balances of a premature close can
+    /// lack the payments of earlier dates, so they are compared with no other date's.
+    pub(super) fn get_predecessor(&self, group: Group) -> Predecessor {
+        match self.closings.get_predecessor(group) {
+            Predecessor::Statement(previous)
+                if self.is_premature_close(previous.group.date)
+                    || self.is_premature_close(group.date) =>
+            {
+                Predecessor::Forgotten
+            }
+            predecessor => predecessor,
+        }
     }
 
     /// The dates that must have their final verdicts before `date`, whose close is requested.

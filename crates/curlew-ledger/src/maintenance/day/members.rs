@@ -64,7 +64,11 @@ impl Days {
         let full_dates = (self.groups.iter())
             .filter(|(_, state)| state.payment_count > get_payment_limit(member_count))
             .map(|(group, _)| group.date);
-        let cut_off_dates = self.calendar.phases.keys().next_back().copied();
+        // A closed date plans no further verdicts, and an earlier release can have closed a future one.
+        let cut_off_dates = match self.has_total_close_order {
+            true => self.progress.keys().next_back().copied(),
+            false => self.calendar.phases.keys().next_back().copied(),
+        };
         (full_dates.chain(cut_off_dates).chain(self.calendar.cut_off_date))
             .map(|date| SettlementDate(date.0.saturating_add(1)))
             .chain(requested.or(self.clock.time.map(|time| time.to_date())))

@@ -77,6 +77,10 @@ pub(crate) struct Days {
     /// verdicts, or 0. Only the revised rules record it.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     reported_versions: BTreeMap<SettlementDate, u64>,
+    /// The future dates whose close an earlier release requested ahead of that of a current date, or `None`
+    /// until the revised rules have an attested time. Such a close cuts off no other date.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    premature_closes: Option<BTreeSet<SettlementDate>>,
 }
 
 fn get_group_limit(member_count: usize) -> usize {
@@ -92,10 +96,7 @@ impl Days {
     pub(super) fn is_in_force(&self, subject: Subject) -> bool {
         match subject {
             Subject::DayCutOff(date) => self.calendar.get_phase(date).is_some(),
-            Subject::DayClose(date) => {
-                self.calendar.get_phase(date).is_some()
-                    && self.progress.get(&date).is_none_or(|it| it.is_close_requested)
-            }
+            Subject::DayClose(date) => self.has_close_request(date),
             _ => false,
         }
     }

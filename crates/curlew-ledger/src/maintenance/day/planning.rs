@@ -234,7 +234,7 @@ impl Days {
             FinalCheck {
                 group,
                 revision,
-                predecessor: self.closings.get_predecessor(group),
+                predecessor: self.get_predecessor(group),
                 is_written_off: self.written_off.covers_conservation(group, revision),
             }
         };
