@@ -17,6 +17,7 @@ mod members;
 mod moved_inputs;
 mod omissions;
 mod owed_statements;
+mod partial_write_offs;
 mod phases;
 mod progress;
 mod slow_links;

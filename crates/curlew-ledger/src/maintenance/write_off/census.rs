@@ -89,11 +89,13 @@ impl Census {
         }
     }
 
-    /// Starts or ends a job, and returns whether the census is complete.
+    /// Starts or ends a job, and returns whether the census is complete. It counts the flows only if the
+    /// checkpoint `is_stalled`.
     pub(super) fn advance(
         &mut self,
         context: &mut Context<'_>,
         checkpoints: &Checkpoints,
+        is_stalled: bool,
         losses: &Losses,
         previously_attended: &BTreeSet<u64>,
     ) -> bool {
@@ -114,7 +116,7 @@ impl Census {
         self.blockage.absent.extend(round.list_absent());
         if self.is_counting_undecided {
             self.count_undecided(context, &round, &range);
-            self.select_remaining(context, checkpoints, range.end);
+            self.select_remaining(context, checkpoints, is_stalled, range.end);
             return self.remaining.is_empty();
         }
         let short_rows = list_short_rows(context, &round, range.clone());
@@ -128,7 +130,7 @@ impl Census {
             return self.remaining.is_empty();
         }
         for ShortRow { is_lost, .. } in short_rows {
-            self.add_short_total(context, checkpoints, is_lost);
+            self.add_short_total(context, is_stalled, is_lost);
         }
         if self.remaining.is_empty()
             && self.blockage.are_totals_lost
@@ -142,7 +144,7 @@ impl Census {
             if !context.network.has_revised_rules() {
                 self.classify_undecided(context, losses, previously_attended);
             }
-            self.select_remaining(context, checkpoints, 0);
+            self.select_remaining(context, checkpoints, is_stalled, 0);
         }
         self.remaining.is_empty()
     }
@@ -184,7 +186,7 @@ impl Census {
     }
 
     /// Counts a row of totals that has too few claims.
-    fn add_short_total(&mut self, context: &Context<'_>, checkpoints: &Checkpoints, is_lost: bool) {
+    fn add_short_total(&mut self, context: &Context<'_>, is_stalled: bool, is_lost: bool) {
         let Blockage { lost, waiting, absent, are_totals_lost, .. } = &mut self.blockage;
         if is_lost && self.is_counting_fallback {
             // After the write-off, checkpoints need none of the flows in the latest totals.
@@ -194,7 +196,7 @@ impl Census {
         } else if is_lost {
             *are_totals_lost = true;
         } else if context.network.has_revised_rules()
-            && checkpoints.is_stalled()
+            && is_stalled
             && lost.is_empty()
             && !absent.is_empty()
         {
@@ -203,14 +205,20 @@ impl Census {
     }
 
     /// Continues with the transactions without a verdict from position `start` on, or else with the flows.
-    fn select_remaining(&mut self, context: &Context<'_>, checkpoints: &Checkpoints, start: u64) {
+    fn select_remaining(
+        &mut self,
+        context: &Context<'_>,
+        checkpoints: &Checkpoints,
+        is_stalled: bool,
+        start: u64,
+    ) {
         let positions = context.undecided.iter().map(|transaction| transaction.position);
         let bounds = positions.clone().find(|&position| position >= start).zip(positions.max());
         let bounds = bounds.filter(|_| context.network.has_revised_rules());
         self.is_counting_undecided = bounds.is_some();
         if let Some((first, last)) = bounds {
             self.remaining = first..last + 1;
-        } else if checkpoints.is_stalled() {
+        } else if is_stalled {
             self.remaining = checkpoints.get_inputs(self.blockage.are_totals_lost).flows;
         }
     }

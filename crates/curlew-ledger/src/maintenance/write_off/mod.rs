@@ -51,9 +51,10 @@ impl WriteOffs {
     ) {
         let is_stored =
             |event: &MaintenanceEvent| matches!(event, MaintenanceEvent::Checkpointed(_));
-        if !checkpoints.is_stalled() && context.undecided.is_empty()
-            || context.events.iter().any(is_stored)
-        {
+        // A write-off plans the checkpoint again, which resets its attempts although other rows are still lost.
+        let is_stalled = checkpoints.is_stalled()
+            || context.network.has_revised_rules() && !self.blockage.lost.is_subset(&self.attended);
+        if !is_stalled && context.undecided.is_empty() || context.events.iter().any(is_stored) {
             self.end_census(context);
             *self = Self::default();
             return;
@@ -62,7 +63,7 @@ impl WriteOffs {
             return;
         }
         let census = self.census.get_or_insert_with(|| Census::new(checkpoints));
-        if census.advance(context, checkpoints, losses, &self.attended) {
+        if census.advance(context, checkpoints, is_stalled, losses, &self.attended) {
             let Census { blockage, attended, .. } = self.census.take().expect("it has ended");
             let census_due_ms = context.now.confirmed_ms + CENSUS_INTERVAL_MS;
             *self = Self { blockage, census: None, census_due_ms, attended };
