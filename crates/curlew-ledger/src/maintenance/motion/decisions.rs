@@ -54,6 +54,7 @@ impl Services {
     /// Takes over the decisions of the earlier rules. Their pending approvals are void, since those rules
     /// kept the ones that a firm had corrected, and those of rotated keys.
     fn convert_decisions(&mut self, context: &Context<'_>) {
+        self.convert_refresh_confirmations(context);
         self.motions.approvals.clear();
         let view = StateView { services: self, context, network: context.network };
         let records = Vec::from_iter(self.motions.decisions.iter().filter_map(|decision| {
@@ -65,6 +66,19 @@ impl Services {
         }));
         records.into_iter().for_each(|record| self.motions.book.record_decision(record));
         self.motions.book.reject_heights_below(context.now.height - 1);
+    }
+
+    /// The earlier rules recorded no confirmations. There, a `refresh` was a late approval of the latest one
+    /// only if its firm was not in that quorum, and no further refresh was pending.
+    fn convert_refresh_confirmations(&mut self, context: &Context<'_>) {
+        let (motions, refresh) = (&mut self.motions, Motion::Refresh.compute_digest());
+        let Some(decision) = motions.decisions.iter().rfind(|it| it.motion == refresh) else {
+            return;
+        };
+        let is_proposed = !motions.list_approvers(context, refresh).is_empty();
+        let firms =
+            context.network.firms().filter(|firm| is_proposed || decision.firms.contains(firm));
+        motions.confirmation_heights.extend(firms.map(|firm| (firm, decision.height)));
     }
 
     /// Returns the roster after the changes that the block in execution has made so far.

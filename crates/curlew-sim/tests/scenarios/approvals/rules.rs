@@ -149,6 +149,37 @@ fn upgrade_voids_pending_approvals_and_remembers_decisions() {
 }
 
 #[test]
+fn refresh_after_the_upgrade_follows_an_earlier_one_only_as_a_late_approval() {
+    // The first firm is in the quorum of the earlier refresh, and the last is not.
+    for (has_pending_refresh, firm, expected_count) in
+        [(true, 0, 1), (true, 7, 1), (false, 0, 1), (false, 7, 0)]
+    {
+        let config = Config { has_revised_rules: false, ..Config::new(0, 8) };
+        let (mut simulation, firm) = (start_simulation(config), FirmId(firm));
+        simulation.approve_motion(&Motion::Refresh);
+        simulation.run_for(1500);
+        if has_pending_refresh {
+            let height = simulation.get_status().height;
+            let body = EntryBody::Approval(Approval { firm, height, motion: Motion::Refresh });
+            simulation.add_entry(simulation.fixture().sign_entry(body));
+            simulation.run_for(1500);
+        }
+        simulation.activate_revised_rules();
+        simulation.run_for(1500);
+        let height = simulation.get_status().height;
+        let request = ApprovalRequest::new(firm, height, Proposal::Motion(Motion::Refresh));
+        let body = EntryBody::ApprovalRequest(ApprovalRequest { intent: APPROVE, ..request });
+        simulation.add_entry(simulation.fixture().sign_entry(body));
+        simulation.run_for(1500);
+        let actual_count = simulation.get_status().pending_motions.len();
+        assert_eq!(
+            actual_count, expected_count,
+            "{firm:?}, has_pending_refresh {has_pending_refresh}"
+        );
+    }
+}
+
+#[test]
 fn lowered_quorum_decides_a_pending_change() {
     check_each_subject(|chain, [_, command, _]| {
         chain.run_command(0..5, command, APPROVE);
