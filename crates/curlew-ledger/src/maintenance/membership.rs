@@ -218,15 +218,17 @@ impl Membership {
     }
 }
 
-/// Each firm with a loss or with corruption costs a transaction at most one holder, of the 6 or 7 that
-/// it has.
+/// Each firm with an unrepaired loss or with corruption costs a transaction at most one holder, of the 6 or 7
+/// that it has.
 fn check_loss(
     context: &Context<'_>,
     network: &Network,
     resharing: &Resharing,
     leavers: &[AuditorId],
 ) -> Result<(), MembershipError> {
-    let lost = resharing.losses.iter().map(|(auditor, _)| auditor).chain(leavers.iter().copied());
+    let lost = (resharing.losses.iter().map(|(auditor, _)| auditor))
+        .filter(|&auditor| !network.has_revised_rules() || resharing.has_pending_repair(auditor))
+        .chain(leavers.iter().copied());
     let corrupt = resharing.list_corrupt();
     let (firm_count, has_missing_seat) = if network.has_revised_rules() {
         let has_missing_seat = context.unsettled.iter().any(|batch| batch.has_missing_seat);

@@ -190,3 +190,19 @@ fn declaration_of_a_loss_counts_the_missing_seat_of_an_unclosed_batch() {
     simulation.run_for(1000);
     assert_declaration_is_refused(simulation, &[0, 1, 2]);
 }
+
+#[test]
+fn declaration_of_a_loss_counts_no_loss_whose_repair_has_ended_with_stranded_rows() {
+    let mut network = Network::start(6, 20);
+    let holders = network.list_holders();
+    let nodes = holders[..4].iter().copied().map(NodeId::Auditor).collect();
+    let crash = network.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
+    network.simulation.end_fault(crash);
+    network.simulation.run_for(5000);
+    assert!(network.wait_for_campaigns(TIMEOUT_MS));
+    let simulation = &mut network.simulation;
+    assert!(simulation.get_status().campaigns.iter().any(|it| it.stranded_count > 0));
+    let (leavers, departure) = (vec![holders[4]], Departure::Loss { is_forced: false });
+    let motion = Motion::ChangeAuditors(AuditorChange { joiners: Vec::new(), leavers, departure });
+    assert_eq!(decide_motion(simulation, &motion), Ok(()));
+}

@@ -368,6 +368,15 @@ impl Resharing {
             || purposes.any(|purpose| *purpose == Purpose::MissingSeats)
     }
 
+    /// Whether a repair of the loss of `auditor` is running or due. Once it has ended, the loss stays in
+    /// `losses` only for the stranded rows.
+    pub(super) fn has_pending_repair(&self, auditor: AuditorId) -> bool {
+        let repairs_loss = |campaign: &Campaign| matches!(&campaign.status.purpose, Purpose::Loss(auditors) if auditors.contains(&auditor));
+        self.has_withdrawn_loss
+            || self.deferred_repairs.contains_key(&auditor)
+            || self.campaigns.values().any(repairs_loss)
+    }
+
     /// The auditors whose corrupt rows are not repaired yet.
     pub(super) fn list_corrupt(&self) -> Vec<AuditorId> {
         let get_auditor = |campaign: &Campaign| match campaign.status.purpose {
