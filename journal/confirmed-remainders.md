@@ -24,7 +24,3 @@ A model tried each of these, and gave it an expected-failure test and a line in 
 | find | promise | cause | test |
 | --- | --- | --- | --- |
 | A converted message was accepted on both sides of the upgrade. | A3, I11 | The CSV has only the new id, and its reader derives no former one. | `known_issue_converted_payment_with_an_escaped_id_keeps_its_position` |
-| Changing broken links stopped checkpoints. | D3, R4 | From reading: frames that are sent between a break and its detection are lost, and no tunnel sends them again. | `known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change` |
-
-The tester changed 5 of 45 links every 5 s, on processes. In the simulator that delays a checkpoint by only 24 to 40 s with seeds 0 to 2, so the test changes them every 2 s,
-which gives 85 s or more. Unchanged links give 16 s at most. The test does not check the evictions that the tester saw.

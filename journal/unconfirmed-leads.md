@@ -4,7 +4,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
-| jobs | Without direct links, one faulty relay at a time made honest auditors suspects, and evicted one. | 2 runs; the eviction in one |
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | commands | A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | one run |

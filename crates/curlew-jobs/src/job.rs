@@ -20,6 +20,7 @@ use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::{Policy, SettlementDate};
 
 use crate::JobRunnerOutput;
+use crate::interruptions::Interruptions;
 use crate::mailbox::Mailbox;
 use crate::reaudit::Evaluator;
 use crate::send_window::SendWindows;
@@ -27,8 +28,6 @@ use crate::vault::{Row, Vault};
 
 /// A fragment delays the answers behind it on the same connection by at most its own length.
 const MAX_FRAGMENT_BYTES: usize = 256 << 10;
-/// How long a task waits for an auditor that was disconnected during the job.
-const UNREACHABLE_TIMEOUT_MS: u64 = 1000;
 /// The first delay before a post is repeated; it then doubles.
 pub(crate) const MIN_REPOST_INTERVAL_MS: u64 = 2000;
 
@@ -51,9 +50,7 @@ pub(crate) struct Shared {
     pub(crate) now_ms: u64,
     /// The earliest time at which a task needs to be polled again.
     pub(crate) wake_ms: u64,
-    pub(crate) unreachable: BTreeSet<AuditorId>,
-    /// For some auditors, the latest job that had started when their connection ended.
-    pub(crate) interrupted: BTreeMap<AuditorId, JobId>,
+    pub(crate) interruptions: Interruptions,
     /// The dates that began to wait for their totals or final verdicts since the start of the process.
     pub(crate) closing_dates: BTreeSet<SettlementDate>,
     pub(crate) mailbox: Mailbox,
@@ -164,21 +161,15 @@ impl Job {
         poll_fn(|_| {
             let shared = &mut *self.shared.borrow_mut();
             awaited.retain(|&sender| !shared.mailbox.has_message(self.id, round, sender));
-            let timeouts_ms = awaited.iter().map(|sender| {
-                match shared.unreachable.contains(sender)
-                    || shared.interrupted.get(sender) >= Some(&self.id)
-                {
-                    true => UNREACHABLE_TIMEOUT_MS,
-                    false => timeout_ms,
-                }
-            });
             // The task's computation has made the time stale, so the timeout starts at the next poll.
             if std::mem::take(&mut is_first_poll) && !awaited.is_empty() {
                 shared.wake_ms = shared.now_ms;
                 return Poll::Pending;
             }
-            let deadline_ms =
-                *start_ms.get_or_insert(shared.now_ms) + timeouts_ms.max().unwrap_or(0);
+            let start_ms = *start_ms.get_or_insert(shared.now_ms);
+            let get_deadline =
+                |&sender| shared.interruptions.get_deadline(self.id, sender, start_ms, timeout_ms);
+            let deadline_ms = awaited.iter().map(get_deadline).max().unwrap_or(0);
             if shared.now_ms < deadline_ms {
                 shared.wake_ms = shared.wake_ms.min(deadline_ms);
                 return Poll::Pending;

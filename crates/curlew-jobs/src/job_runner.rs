@@ -26,6 +26,7 @@ use curlew_rules::Policy;
 
 use crate::chain::Chain;
 use crate::endorser::Endorser;
+use crate::interruptions::{PING_ROUND, PONG_ROUND, create_empty_fragment};
 use crate::job::{Job, JobEvent, Shared};
 use crate::send_window::{SendWindows, create_acknowledgement};
 use crate::vault::{Change, Vault};
@@ -111,12 +112,11 @@ impl JobRunner {
         vault: Arc<dyn Vault>,
         seed: Secret,
     ) -> Self {
-        let (unreachable, mailbox, events, posts, policies, outputs) = Default::default();
+        let (interruptions, mailbox, events, posts, policies, outputs) = Default::default();
         let shared = Shared {
             now_ms: 0,
             wake_ms: u64::MAX,
-            unreachable,
-            interrupted: BTreeMap::new(),
+            interruptions,
             closing_dates: BTreeSet::new(),
             mailbox,
             send_windows: SendWindows::default(),
@@ -177,7 +177,7 @@ impl JobRunner {
             }
             MaintenanceInput::Policy { version, content } => self.add_policy(version, &content),
             MaintenanceInput::Unreachable(auditors) => {
-                self.shared.borrow_mut().unreachable = auditors
+                self.shared.borrow_mut().interruptions.unreachable = auditors
             }
             MaintenanceInput::Connected(auditor) => {
                 self.connected.insert(auditor);
@@ -189,7 +189,16 @@ impl JobRunner {
             }
             MaintenanceInput::Disconnected(auditor) => {
                 self.connected.remove(&auditor);
-                self.shared.borrow_mut().interrupted.insert(auditor, self.last_job);
+                let jobs = self.tasks.keys().copied();
+                self.shared.borrow_mut().interruptions.record_disconnection(
+                    now_ms,
+                    auditor,
+                    jobs.clone(),
+                );
+                for job in jobs {
+                    self.create_job(job)
+                        .send_fragment(auditor, create_empty_fragment(job, PING_ROUND));
+                }
             }
             MaintenanceInput::DiskCounter(job, counter) => {
                 let counters = &mut self.shared.borrow_mut().disk_counters;
@@ -253,10 +262,19 @@ impl JobRunner {
     }
 
     fn handle_fragment(&mut self, sender: AuditorId, fragment: JobFragment) {
-        let Shared { mailbox, send_windows, outputs, .. } = &mut *self.shared.borrow_mut();
+        let Shared { interruptions, mailbox, send_windows, outputs, .. } =
+            &mut *self.shared.borrow_mut();
         let replies = send_windows.handle_acknowledgement(sender, &fragment).unwrap_or_else(|| {
             if fragment.job <= self.last_job && !self.tasks.contains_key(&fragment.job) {
                 return Vec::new();
+            }
+            interruptions.record_fragment(fragment.job, sender);
+            match fragment.round {
+                PING_ROUND if self.tasks.contains_key(&fragment.job) => {
+                    return vec![create_empty_fragment(fragment.job, PONG_ROUND)];
+                }
+                PING_ROUND | PONG_ROUND => return Vec::new(),
+                _ => {}
             }
             let acknowledgement = create_acknowledgement(&fragment);
             self.has_new_input |=
@@ -313,6 +331,7 @@ impl JobRunner {
                 shared.posts.remove(job);
                 shared.events.remove(job);
                 shared.send_windows.remove_job(*job);
+                shared.interruptions.remove_job(*job);
                 shared.past_blocks.retain(|(_, owner), _| owner != job);
             } else if let MaintenanceEvent::Day(
                 DayEvent::PaymentsBarred(date) | DayEvent::Closing(date),

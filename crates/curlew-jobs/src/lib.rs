@@ -11,6 +11,7 @@ mod checkpoint;
 mod cubic;
 mod endorser;
 mod exchange;
+mod interruptions;
 mod job;
 mod job_runner;
 mod mailbox;

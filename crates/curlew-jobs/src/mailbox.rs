@@ -18,6 +18,9 @@ struct Message {
     fragments: Vec<Bytes>,
     length: usize,
     is_complete: bool,
+    /// By offset, the fragments that have overtaken an earlier one, and whether each is the last.
+    early: BTreeMap<u64, (Bytes, bool)>,
+    charged_bytes: usize,
 }
 
 #[derive(Default)]
@@ -36,8 +39,8 @@ impl Mailbox {
         self.reserved_bytes.insert(job, byte_count);
     }
 
-    /// Adds a fragment, and returns whether it completes a message. One that does not continue its
-    /// message, or that exceeds the sender's budget, is dropped, and the message never completes.
+    /// Adds a fragment, and returns whether it completes a message. Duplicates are dropped. So is one that
+    /// exceeds the sender's budget, and its message then never completes.
     pub(crate) fn add_fragment(
         &mut self,
         auditor_count: usize,
@@ -52,17 +55,29 @@ impl Mailbox {
             + self.reserved_bytes.values().sum::<usize>();
         if *charged + cost > budget
             || self.taken.contains(&(job, round, sender))
-            || known.map_or(offset != 0, |message| {
-                message.is_complete || message.length as u64 != offset
+            || known.is_some_and(|message| {
+                message.is_complete
+                    || offset < message.length as u64
+                    || message.early.contains_key(&offset)
             })
         {
             return false;
         }
         *charged += cost;
         let message = self.messages.entry((job, round, sender)).or_default();
-        (message.length, message.is_complete) = (message.length + bytes.len(), is_last);
-        message.fragments.push(bytes);
-        is_last
+        message.charged_bytes += cost;
+        message.early.insert(offset, (bytes, is_last));
+        while !message.is_complete
+            && let Some((bytes, is_last)) = message.early.remove(&(message.length as u64))
+        {
+            (message.length, message.is_complete) = (message.length + bytes.len(), is_last);
+            message.fragments.push(bytes);
+        }
+        if message.early.is_empty() {
+            // An emptied map keeps a node, which exceeds `MESSAGE_OVERHEAD_BYTES`.
+            message.early = BTreeMap::new();
+        }
+        message.is_complete
     }
 
     pub(crate) fn has_message(&self, job: JobId, round: u32, sender: AuditorId) -> bool {
@@ -76,10 +91,9 @@ impl Mailbox {
         round: u32,
         sender: AuditorId,
     ) -> Option<Bytes> {
-        let Message { mut fragments, length, is_complete } =
+        let Message { mut fragments, length, is_complete, charged_bytes, .. } =
             self.messages.remove(&(job, round, sender))?;
-        *self.charged_bytes.entry(sender).or_default() -=
-            length + fragments.len() * MESSAGE_OVERHEAD_BYTES;
+        *self.charged_bytes.entry(sender).or_default() -= charged_bytes;
         self.taken.extend(is_complete.then_some((job, round, sender)));
         if fragments.len() > 1 && is_complete {
             let mut joined = BytesMut::with_capacity(length);
@@ -97,5 +111,22 @@ impl Mailbox {
             self.take_message(job, round, sender);
         }
         self.taken.retain(|key| !is_over(key.0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reordered_and_repeated_fragments_give_one_message() {
+        let (mut mailbox, job, sender) = (Mailbox::default(), JobId(1), AuditorId(0));
+        let completions = [2, 0, 2, 0, 1, 1].map(|index: u8| {
+            let (offset, is_last, bytes) = (index.into(), index == 2, vec![index].into());
+            mailbox.add_fragment(7, sender, JobFragment { job, round: 0, offset, is_last, bytes })
+        });
+        assert_eq!(completions, [false, false, false, false, true, false]);
+        assert_eq!(mailbox.take_message(job, 0, sender).unwrap()[..], [0, 1, 2]);
+        assert_eq!(mailbox.charged_bytes[&sender], 0);
     }
 }

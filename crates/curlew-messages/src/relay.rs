@@ -32,6 +32,9 @@ pub enum Packet<'a> {
     Reply(u64, #[serde(with = "serde_bytes")] &'a [u8]),
     /// To the opener: the tunnel is unknown or has failed.
     Reset(u64),
+    /// The encoded ids of the job fragments that arrived on a connection. It counts only on that connection,
+    /// where the sender is its own relay.
+    Acknowledgement(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What happened on a tunnel.
@@ -39,7 +42,7 @@ pub enum Packet<'a> {
 pub enum TunnelEvent {
     /// Frames to this auditor need no connection from now on.
     Opened(AuditorId),
-    /// The tunnel to this auditor has ended, and its unacknowledged frames may be lost.
+    /// The tunnel to this auditor has ended, and its unacknowledged frames may be lost, except those of jobs.
     Closed(AuditorId),
     /// This auditor sent a frame.
     Frame(AuditorId, Bytes),

@@ -27,7 +27,8 @@ pub use circuits::authenticators::{
     AuthenticatedSum, create_authenticators, verify_authenticators,
 };
 pub use circuits::daily::{
-    INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, evaluate_exposure, evaluate_integer_equalities,
+    INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, compute_breaches, evaluate_exposure,
+    evaluate_integer_equalities, open_exposures,
 };
 pub use circuits::limit::{LimitInput, LimitTable, evaluate_limit};
 pub use circuits::sanctions::{ScreeningList, evaluate_sanctions};

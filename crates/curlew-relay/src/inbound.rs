@@ -8,13 +8,11 @@ use curlew_messages::message::{MAX_CONTROL_FRAME_BYTES, Outbox};
 use curlew_messages::relay::Packet;
 use curlew_transport::TunnelSession;
 
-use crate::{Chunk, MAX_CHUNK_BYTES, Path, REPLY_TIMEOUT_MS};
+use crate::{ACKNOWLEDGEMENT_DELAY_MS, Chunk, MAX_CHUNK_BYTES, Path, REPLY_TIMEOUT_MS};
 
 /// A tunnel without a chunk for this long has been dropped by its opener.
 const IDLE_TIMEOUT_MS: u64 = 2 * REPLY_TIMEOUT_MS;
-/// An acknowledgement waits this long for further chunks, unless it answers a heartbeat or covers
-/// [`ACKNOWLEDGEMENT_INTERVAL_BYTES`].
-const ACKNOWLEDGEMENT_DELAY_MS: u64 = 1000;
+/// So many bytes are acknowledged without a delay, like a heartbeat.
 const ACKNOWLEDGEMENT_INTERVAL_BYTES: usize = MAX_CHUNK_BYTES;
 
 pub(crate) struct InboundTunnel {

@@ -9,6 +9,7 @@
 
 mod inbound;
 mod outbound;
+mod retransmission;
 mod route;
 mod router;
 
@@ -27,6 +28,8 @@ const MAX_CHUNK_BYTES: usize = 32 << 10;
 const MAX_ENVELOPE_BYTES: usize = MAX_CHUNK_BYTES + 1024;
 /// How long the opener waits for the handshake, or for any acknowledgement.
 const REPLY_TIMEOUT_MS: u64 = 5000;
+/// An acknowledgement waits this long for further chunks or fragments.
+const ACKNOWLEDGEMENT_DELAY_MS: u64 = 600;
 
 /// A message of the opener inside TLS. The peer's messages are the number of chunks that it has received.
 #[derive(Default, Serialize, Deserialize)]

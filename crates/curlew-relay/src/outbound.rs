@@ -22,6 +22,7 @@ const HEARTBEAT_INTERVAL_MS: u64 = 1000;
 struct SentChunk {
     cost_bytes: usize,
     deadline_ms: u64,
+    ends_frame: bool,
 }
 
 pub(crate) struct OutboundTunnel {
@@ -35,6 +36,10 @@ pub(crate) struct OutboundTunnel {
     acknowledged_count: u64,
     /// The time of the latest acknowledgement, or of the first chunk after it.
     progress_ms: u64,
+    sent_frame_count: u64,
+    pub(crate) delivered_frame_count: u64,
+    /// The duration of the handshake, or 0 until it is complete.
+    pub(crate) round_trip_ms: u64,
 }
 
 impl OutboundTunnel {
@@ -55,6 +60,9 @@ impl OutboundTunnel {
             unacknowledged_bytes: 0,
             acknowledged_count: 0,
             progress_ms: now_ms,
+            sent_frame_count: 0,
+            delivered_frame_count: 0,
+            round_trip_ms: 0,
         }
     }
 
@@ -67,14 +75,21 @@ impl OutboundTunnel {
         self.unacknowledged.is_empty()
     }
 
+    /// Returns the time since which a reply is awaited, if one is.
+    pub(crate) fn get_wait_start(&self) -> Option<u64> {
+        (!self.is_established() || !self.is_drained()).then_some(self.progress_ms)
+    }
+
     pub(crate) fn can_send_frame(&self) -> bool {
         self.is_established() && self.remainder.is_none()
     }
 
-    /// Sends `frame` as far as the window allows. It requires [`Self::can_send_frame`].
-    pub(crate) fn send_frame(&mut self, now_ms: u64, frame: Bytes, outbox: &mut Outbox) {
+    /// Sends `frame` as far as the window allows, and returns its index. It requires [`Self::can_send_frame`].
+    pub(crate) fn send_frame(&mut self, now_ms: u64, frame: Bytes, outbox: &mut Outbox) -> u64 {
         self.remainder = Some(frame);
         self.send_remainder(now_ms, outbox);
+        self.sent_frame_count += 1;
+        self.sent_frame_count - 1
     }
 
     /// Sends an empty chunk, if the handshake is complete.
@@ -98,11 +113,13 @@ impl OutboundTunnel {
             {
                 self.unacknowledged_bytes -= chunk.cost_bytes;
                 self.acknowledged_count += 1;
+                self.delivered_frame_count += u64::from(chunk.ends_frame);
                 self.progress_ms = now_ms;
             }
         }
         // The heartbeat's packet ends the handshake.
-        if !was_established {
+        if !was_established && self.is_established() {
+            self.round_trip_ms = now_ms - self.progress_ms;
             self.send_heartbeat(now_ms, outbox);
         }
         self.send_remainder(now_ms, outbox);
@@ -145,7 +162,11 @@ impl OutboundTunnel {
         let cost_bytes = chunk.bytes.len() + CHUNK_OVERHEAD_BYTES;
         self.unacknowledged_bytes += cost_bytes;
         let timeout_ms = REPLY_TIMEOUT_MS + (self.unacknowledged_bytes / MIN_BYTES_PER_MS) as u64;
-        self.unacknowledged.push_back(SentChunk { cost_bytes, deadline_ms: now_ms + timeout_ms });
+        self.unacknowledged.push_back(SentChunk {
+            cost_bytes,
+            deadline_ms: now_ms + timeout_ms,
+            ends_frame: chunk.is_last,
+        });
         self.session.encrypt_message(&codec::encode(chunk));
         self.path.send_packet(Packet::Data(self.id, &self.session.take_ciphertext()), outbox);
     }

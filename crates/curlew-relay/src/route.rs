@@ -21,13 +21,22 @@ const MAX_QUEUE_BYTES: usize = 64 << 20;
 const MAX_TOTAL_QUEUE_BYTES: usize = 512 << 20;
 const RESERVED_QUEUE_BYTES: usize = 1 << 20;
 /// What a queued frame is charged beyond its length.
-const FRAME_OVERHEAD_BYTES: usize = 128;
+pub(crate) const FRAME_OVERHEAD_BYTES: usize = 128;
+
+/// Whether a queue of `queued_bytes` takes a frame while all queues of its kind hold `get_total_bytes()`.
+pub(crate) fn has_queue_space(
+    queued_bytes: usize,
+    get_total_bytes: impl FnOnce() -> usize,
+) -> bool {
+    queued_bytes < RESERVED_QUEUE_BYTES
+        || queued_bytes < MAX_QUEUE_BYTES && get_total_bytes() < MAX_TOTAL_QUEUE_BYTES
+}
 
 pub(crate) struct Route {
     pub(crate) tunnel: Option<OutboundTunnel>,
     /// Whether the tunnel may have frames that one on the connection must not overtake.
     pub(crate) is_relaying: bool,
-    /// Until then, the tunnel carries copies of the frames on the connection.
+    /// Until then, the tunnel carries copies of the job fragments on the connection.
     pub(crate) duplication_end_ms: u64,
     queue: VecDeque<Bytes>,
     pub(crate) queued_bytes: usize,
@@ -105,12 +114,6 @@ impl Route {
 
     pub(crate) fn poll_timeout(&self) -> u64 {
         self.tunnel.as_ref().map_or(self.probe_due_ms, OutboundTunnel::poll_timeout)
-    }
-
-    /// Whether the queue takes a frame while all queues hold `get_total_bytes()`.
-    pub(crate) fn has_queue_space(&self, get_total_bytes: impl FnOnce() -> usize) -> bool {
-        self.queued_bytes < RESERVED_QUEUE_BYTES
-            || self.queued_bytes < MAX_QUEUE_BYTES && get_total_bytes() < MAX_TOTAL_QUEUE_BYTES
     }
 
     pub(crate) fn queue_frame(&mut self, frame: Bytes) {

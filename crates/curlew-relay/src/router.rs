@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_messages::message::{JobFragment, Message, Outbox};
+use curlew_messages::message::Outbox;
 use curlew_messages::relay::{Envelope, Packet, TunnelEvent};
-use curlew_messages::{AuditorId, Network, NodeId, codec};
+use curlew_messages::{AuditorId, Network, NodeId};
 use curlew_transport::TunnelFactory;
 use tracing::debug;
 
 use crate::inbound::InboundTunnel;
 use crate::outbound::OutboundTunnel;
-use crate::route::Route;
+use crate::retransmission::{Retransmitter, decode_fragment_id};
+use crate::route::{Route, has_queue_space};
 use crate::{MAX_ENVELOPE_BYTES, Path, decode_envelope};
 
 /// How long a call of [`Router::start_duplication`] lasts.
@@ -30,6 +31,7 @@ pub struct Router {
     /// The peers that need a tunnel.
     routes: BTreeMap<AuditorId, Route>,
     inbound: BTreeMap<Path, InboundTunnel>,
+    retransmitters: BTreeMap<AuditorId, Retransmitter>,
     opened_count: u64,
     events: Vec<TunnelEvent>,
     outbox: Outbox,
@@ -50,6 +52,7 @@ impl Router {
             connected: BTreeSet::new(),
             routes: BTreeMap::new(),
             inbound: BTreeMap::new(),
+            retransmitters: BTreeMap::new(),
             opened_count: 0,
             events: Vec::new(),
             outbox: Outbox::default(),
@@ -73,6 +76,7 @@ impl Router {
                 &io::Error::other("the peer's key has left the roster"),
             );
             self.routes.remove(&peer);
+            self.retransmitters.remove(&peer);
         }
         network.auditors().for_each(|peer| self.add_route(now_ms, peer));
     }
@@ -81,6 +85,11 @@ impl Router {
     pub fn handle_connection(&mut self, now_ms: u64, node: NodeId, is_connected: bool) {
         if is_connected && matches!(node, NodeId::Auditor(_) | NodeId::Ledger(_)) {
             self.connected.insert(node);
+            if let NodeId::Auditor(peer) = node
+                && let Some(retransmitter) = self.retransmitters.get(&peer)
+            {
+                retransmitter.list_frames().for_each(|frame| self.outbox.send_frame(node, frame));
+            }
             // The next frames wait for the acknowledgement.
             if let NodeId::Auditor(peer) = node
                 && let Some(Route { tunnel: Some(tunnel), .. }) = self.routes.get_mut(&peer)
@@ -99,8 +108,12 @@ impl Router {
         }
     }
 
-    /// Handles `frame` from a connection if it is a relayed packet, and returns whether it is one.
+    /// Handles `frame` from a connection if it is a relayed packet, and returns whether it is one. The
+    /// fragment of a job is only acknowledged.
     pub fn handle_frame(&mut self, now_ms: u64, relay: NodeId, frame: &[u8]) -> bool {
+        if let (NodeId::Auditor(peer), Some(id)) = (relay, decode_fragment_id(frame)) {
+            self.retransmitters.entry(peer).or_default().record_received(now_ms, id);
+        }
         let Some(Envelope { is_forwarded: true, peer, packet }) = decode_envelope(frame) else {
             return false;
         };
@@ -124,43 +137,49 @@ impl Router {
         })
     }
 
-    /// Sends `frame` on the connection to `recipient`, or else through its tunnel. It can be lost.
-    pub fn send_frame(&mut self, recipient: NodeId, frame: Bytes) {
+    /// Sends `frame` on the connection to `recipient`, or else through its tunnel. It can be lost, unless
+    /// it is the fragment of a job and some path returns in time.
+    pub fn send_frame(&mut self, now_ms: u64, recipient: NodeId, frame: Bytes) {
+        let is_retained = self.retain_fragment(now_ms, recipient, &frame);
         let (NodeId::Auditor(peer), false) = (recipient, self.is_direct(recipient)) else {
             return self.outbox.send_frame(recipient, frame);
         };
         let get_total_bytes = || self.routes.values().map(|route| route.queued_bytes).sum();
-        if self.routes[&peer].has_queue_space(get_total_bytes) {
+        if is_retained && self.connected.contains(&recipient) {
+            self.outbox.send_frame(recipient, frame);
+        } else if !is_retained && has_queue_space(self.routes[&peer].queued_bytes, get_total_bytes)
+        {
             self.routes.entry(peer).and_modify(|route| route.queue_frame(frame));
         }
     }
 
-    /// Opens a tunnel to `peer` beside its connection, for [`Self::duplicate_frame`].
+    /// The part of [`Self::send_frame`] that keeps the fragment of a job for retransmission. Returns whether
+    /// `frame` is kept.
+    pub fn retain_fragment(&mut self, now_ms: u64, recipient: NodeId, frame: &Bytes) -> bool {
+        let (NodeId::Auditor(peer), Some(id)) = (recipient, decode_fragment_id(frame)) else {
+            return false;
+        };
+        let byte_count = self.retransmitters.get(&peer).map_or(0, |it| it.byte_count);
+        let has_space = has_queue_space(byte_count, || {
+            self.retransmitters.values().map(|it| it.byte_count).sum()
+        });
+        if has_space {
+            self.retransmitters.entry(peer).or_default().record_sent(now_ms, id, frame.clone());
+        }
+        has_space
+    }
+
+    /// Opens a tunnel to `peer` beside its connection, which then gets a copy of each unacknowledged fragment.
     pub fn start_duplication(&mut self, now_ms: u64, peer: AuditorId) {
         self.add_route(now_ms, peer);
         let end_ms = now_ms + DUPLICATION_PERIOD_MS;
         self.routes.entry(peer).and_modify(|route| route.duplication_end_ms = end_ms);
     }
 
-    /// Sends a copy of `frame` through such a tunnel, if it is a whole message of a job and the window
-    /// has space. The `recipient` uses the one that arrives first.
-    pub fn duplicate_frame(&mut self, now_ms: u64, recipient: NodeId, frame: &Bytes) {
-        if let NodeId::Auditor(peer) = recipient
-            && self.is_direct(recipient)
-            && let Some(Route { tunnel: Some(tunnel), duplication_end_ms, .. }) =
-                self.routes.get_mut(&peer)
-            && now_ms < *duplication_end_ms
-            && tunnel.can_send_frame()
-            && let Ok(Message::JobFragment(JobFragment { offset: 0, is_last: true, .. })) =
-                codec::decode(frame)
-        {
-            tunnel.send_frame(now_ms, frame.clone(), &mut self.outbox);
-        }
-    }
-
     /// Runs the timers, and returns the frames for the connections. Call it after each round of input,
     /// and at [`Self::poll_timeout`].
     pub fn poll_frames(&mut self, now_ms: u64) -> Vec<(NodeId, Bytes)> {
+        self.retransmit_fragments(now_ms);
         let Self { connected, outbox, .. } = self;
         self.inbound.retain(|&path, tunnel| {
             tunnel.send_reply(now_ms, path, outbox);
@@ -193,12 +212,38 @@ impl Router {
     pub fn poll_timeout(&self) -> u64 {
         let inbound_times_ms = self.inbound.values().map(InboundTunnel::poll_timeout);
         let times_ms = self.routes.values().map(Route::poll_timeout).chain(inbound_times_ms);
+        let times_ms = times_ms.chain(self.retransmitters.iter().map(|(peer, retransmitter)| {
+            retransmitter.poll_timeout(self.routes.get(peer).and_then(|it| it.tunnel.as_ref()))
+        }));
         times_ms.fold(if self.events.is_empty() { u64::MAX } else { 0 }, u64::min)
     }
 
     /// The number of auditors that frames reach only through a tunnel.
     pub fn count_relayed_peers(&self) -> usize {
         self.routes.keys().filter(|&&peer| !self.is_direct(NodeId::Auditor(peer))).count()
+    }
+
+    /// Sends the acknowledgements and the copies of fragments, and replaces the paths that have stalled.
+    fn retransmit_fragments(&mut self, now_ms: u64) {
+        let mut retransmitters = std::mem::take(&mut self.retransmitters);
+        retransmitters.retain(|&peer, retransmitter| {
+            let is_connected = self.connected.contains(&NodeId::Auditor(peer));
+            retransmitter.send_acknowledgements(now_ms, [self.auditor, peer], &mut self.outbox);
+            if retransmitter.poll_connection_stall(now_ms) && is_connected {
+                self.start_duplication(now_ms, peer);
+            }
+            if let Some(Route { tunnel: Some(tunnel), duplication_end_ms, .. }) =
+                self.routes.get_mut(&peer)
+                && (!is_connected || now_ms < *duplication_end_ms)
+            {
+                retransmitter.send_copies(now_ms, tunnel, &mut self.outbox);
+                if retransmitter.poll_tunnel_stall(now_ms, tunnel) {
+                    self.close_tunnel(now_ms, peer, &io::ErrorKind::TimedOut.into());
+                }
+            }
+            !retransmitter.is_idle()
+        });
+        self.retransmitters = retransmitters;
     }
 
     /// Starts the search for a relay. [`Self::poll_frames`] ends it if `peer` needs none.
@@ -225,6 +270,13 @@ impl Router {
                 self.handle_data(now_ms, path, peer_key, id, ciphertext)
             }
             Packet::Reply(id, ciphertext) => self.handle_reply(now_ms, path, id, Ok(ciphertext)),
+            Packet::Acknowledgement(ids) => {
+                if path.relay == NodeId::Auditor(path.peer)
+                    && let Some(retransmitter) = self.retransmitters.get_mut(&path.peer)
+                {
+                    retransmitter.handle_acknowledgement(now_ms, ids);
+                }
+            }
             Packet::Reset(id) => {
                 self.handle_reply(now_ms, path, id, Err(io::ErrorKind::ConnectionReset.into()));
             }
@@ -287,7 +339,9 @@ impl Router {
             Ok(()) if !was_established && tunnel.is_established() => {
                 self.events.push(TunnelEvent::Opened(path.peer));
             }
-            Ok(()) => {}
+            Ok(()) => {
+                self.retransmitters.entry(path.peer).and_modify(|it| it.remove_delivered(tunnel));
+            }
             Err(error) => self.close_tunnel(now_ms, path.peer, &error),
         }
     }

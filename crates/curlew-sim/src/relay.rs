@@ -51,19 +51,17 @@ impl Simulation {
             router.start_duplication(now_ms, peer);
         }
         for (recipient, frame) in frames {
-            if router.is_direct(recipient)
-                || self.frame_filter.as_mut().is_none_or(|it| it(sender, recipient, &frame))
-            {
-                router.send_frame(recipient, frame);
+            if !router.is_direct(recipient) {
+                if self.frame_filter.as_mut().is_none_or(|it| it(sender, recipient, &frame)) {
+                    router.send_frame(now_ms, recipient, frame);
+                }
+            } else if self.transmit_frame(sender, recipient, frame.clone()) {
+                // A frame that a test drops or delays has no copy.
+                router.retain_fragment(now_ms, recipient, &frame);
             }
         }
-        // The second pass sends the duplicates. A frame that a test drops or delays has none.
-        for _ in 0..2 {
-            for (recipient, frame) in router.poll_frames(now_ms) {
-                if self.transmit_frame(sender, recipient, frame.clone()) {
-                    router.duplicate_frame(now_ms, recipient, &frame);
-                }
-            }
+        for (recipient, frame) in router.poll_frames(now_ms) {
+            self.send_frame(sender, recipient, frame);
         }
         self.auditors[usize::from(id.0)].router.insert(router).poll_timeout()
     }

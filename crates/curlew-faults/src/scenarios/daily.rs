@@ -19,7 +19,7 @@ use crate::recorder::VERDICT_TIMEOUT;
 use crate::testbed::{Testbed, wait_until};
 
 /// Round 0 deals the sums and round 1 the runs. The later ones are the committee's computation.
-pub const LIES: [&str; 11] = [
+pub const LIES: [&str; 12] = [
     "wrong-shares",
     "wrong-job-messages",
     "tampered-round-0",
@@ -28,6 +28,8 @@ pub const LIES: [&str; 11] = [
     "tampered-round-3",
     "tampered-round-30",
     "tampered-round-60",
+    // Round 28 of the comparisons, which start at 2^31.
+    "tampered-round-2147483676",
     "withheld-round-20",
     "false-posts",
     "withheld-posts",

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use curlew_crypto::vector::{add_scaled, dot};
@@ -15,7 +16,8 @@ use curlew_messages::maintenance::checkpoint::{
 use curlew_messages::maintenance::day::Group;
 use curlew_mpc::Session;
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
-use futures::future::join;
+use futures::channel::oneshot;
+use futures::future::try_join;
 
 use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
@@ -23,7 +25,7 @@ use super::delays::{BudgetedExchange, DelayBudget};
 use super::layout::Layout;
 use super::member_vectors::tag_member_vectors;
 use super::quorums::Quorums;
-use super::rules::Totals;
+use super::rules::{Totals, compare_totals};
 use super::verification::{Contribution, Fault, check_degrees, check_runs};
 use super::{FIRST_MPC_ROUND, FIRST_PARALLEL_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
@@ -141,7 +143,10 @@ impl Member<'_> {
         let (mut first_session, mut second_session) = (None, None);
         let missing_counts =
             self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
-        let result = async {
+        // On slow links the time of a checkpoint is its number of rounds, so the comparisons have a session of
+        // their own. It opens no verdict until the first one has verified the totals.
+        let (totals_sender, totals_receiver) = oneshot::channel();
+        let first_sequence = async {
             let session = first_session.insert(start_session(FIRST_MPC_ROUND).await);
             check_degrees(session, members, contributions).await?;
             check_runs(session, self.quorums, contributions, missing_counts).await?;
@@ -149,19 +154,29 @@ impl Member<'_> {
             if !has_claims_for_all_rows(&job.network, &self.start.inputs, claims) {
                 return Err(Fault::Failed(Failure::MissingRows));
             }
-            let totals = Totals::check(session, self.layout, shares).await?;
-            // On slow links the time of a day close is its number of rounds, so the rules run at once.
-            let second_sequence = async {
-                let session = second_session.insert(start_session(FIRST_PARALLEL_ROUND).await);
+            let totals = Rc::new(Totals::check(session, self.layout, shares).await?);
+            let _ = totals_sender.send(totals.clone());
+            let remaining_steps = async {
                 let vectors = tag_member_vectors(session, &totals).await;
                 let conservations = totals.evaluate_conservations(session).await;
                 let mut rows = self.create_rows(&totals, &vectors?);
                 tag_rows(session, &mut rows).await?;
                 conservations.map(|conservations| (rows, conservations))
             };
-            let (exposures, second_result) =
-                join(totals.evaluate_exposures(session, &policy), second_sequence).await;
-            let (rows, conservations) = second_result?;
+            Ok(remaining_steps.await)
+        };
+        let second_sequence = async {
+            let session = second_session.insert(start_session(FIRST_PARALLEL_ROUND).await);
+            let breaches = compare_totals(session, self.layout, shares, &policy).await;
+            let totals = totals_receiver.await.map_err(|_| Fault::Aborted)?;
+            budget.propagate_first_excess();
+            Ok((totals.evaluate_exposures(session, &breaches).await, totals))
+        };
+        let result = async {
+            // Tasks have no waker, so the receiver of the totals must be polled after their sender.
+            let (first_result, (exposures, totals)) =
+                try_join(first_sequence, second_sequence).await?;
+            let (rows, conservations) = first_result?;
             Ok((rows, totals.create_outcomes(exposures?, conservations)))
         };
         let result = budget.run_computation(result).await.map_err(Failure::Aborted)?;

@@ -67,13 +67,21 @@ impl DelayBudget {
         .await
     }
 
-    /// Returns the index of a new session. It starts with the first session's excess, and then has its
-    /// own, because one slow link delays both at the same time.
+    /// Returns the index of a new session. It has its own excess, because one slow link delays both at the same time.
     fn add_session(&self) -> usize {
         let sessions = &mut *self.excess_ms.borrow_mut();
-        let create_zeros = || self.members.iter().map(|&member| (member, 0)).collect();
-        sessions.push(sessions.first().cloned().unwrap_or_else(create_zeros));
+        sessions.push(self.members.iter().map(|&member| (member, 0)).collect());
         sessions.len() - 1
+    }
+
+    /// Raises each later session's excess to that of the first, for which it has waited. A liar could otherwise
+    /// use up the budget in one after the other.
+    pub(super) fn propagate_first_excess(&self) {
+        let sessions = &mut *self.excess_ms.borrow_mut();
+        let Some((first, later)) = sessions.split_first_mut() else { return };
+        for (member, excess_ms) in later.iter_mut().flatten() {
+            *excess_ms = first[member].max(*excess_ms);
+        }
     }
 
     fn is_exceeded(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The daily rules on a committee's shares of the verified totals. Only the verdicts are opened.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 
 use curlew_crypto::{Element, Extension};
@@ -9,8 +9,8 @@ use curlew_messages::maintenance::checkpoint::{
 };
 use curlew_messages::maintenance::day::Group;
 use curlew_mpc::{
-    Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, evaluate_exposure,
-    evaluate_integer_equalities,
+    Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, compute_breaches,
+    evaluate_integer_equalities, open_exposures,
 };
 use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
 
@@ -20,6 +20,34 @@ use crate::vault::Provenance;
 
 /// Shares of the radix-2^24 digits of an integer, which may be negative or exceed the radix.
 type Digits = [Element; INTEGER_LIMB_COUNT];
+
+/// By slot, the secret result of [`compute_breaches`].
+type Breaches = BTreeMap<usize, [Element; 2]>;
+
+/// Compares the totals of the plan's subjects with their limits. It reveals nothing, so `shares` need not be
+/// verified yet.
+pub(super) async fn compare_totals<E: Exchange>(
+    session: &mut Session<E>,
+    layout: &Layout<'_>,
+    shares: &[Extension],
+    policy: &Policy,
+) -> Breaches {
+    let (mut slots, mut totals, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+    for group in layout.plan.list_subjects().filter(|&group| !layout.plan.is_written_off(group)) {
+        let Some(slot) = layout.find_payment_slot(group) else { continue };
+        slots.push(slot);
+        totals.extend_from_slice(layout.get_totals(shares, slot));
+        limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
+        // No flow is wider than the plan's policy. Members that joined after the group's last
+        // payment have received nothing.
+        totals.resize(limits.len(), Extension::ZERO);
+    }
+    if slots.is_empty() {
+        return Breaches::new();
+    }
+    let breaches = compute_breaches(session, &totals, &limits, policy.member_count()).await;
+    slots.into_iter().zip(breaches).collect()
+}
 
 /// One committee member's shares of the vector.
 pub(super) struct Totals<'a> {
@@ -132,27 +160,19 @@ impl<'a> Totals<'a> {
         Ok(checks.iter().map(|check| check.is_some() && equalities.next() == Some(true)).collect())
     }
 
-    /// Returns whether each subject of the plan passes `daily_exposure`.
+    /// Returns whether each subject of the plan passes `daily_exposure`. Only the `breaches` of
+    /// authenticated totals are opened.
     pub(super) async fn evaluate_exposures<E: Exchange>(
         &self,
         session: &mut Session<E>,
-        policy: &Policy,
+        breaches: &Breaches,
     ) -> Result<Vec<bool>, Abort> {
         let layout = self.layout;
-        let (mut totals, mut limits) = (Vec::new(), Vec::new());
-        for group in layout.plan.list_subjects() {
-            let Some(slot) = self.find_complete_slot(group) else { continue };
-            totals.extend_from_slice(layout.get_totals(self.shares, slot));
-            limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
-            // No flow is wider than the plan's policy. Members that joined after the group's last
-            // payment have received nothing.
-            totals.resize(limits.len(), Extension::ZERO);
-        }
-        let mut passes = match totals.is_empty() {
+        let slots = layout.plan.list_subjects().filter_map(|group| self.find_complete_slot(group));
+        let breaches = Vec::from_iter(slots.map(|slot| breaches[&slot]));
+        let mut passes = match breaches.is_empty() {
             true => Vec::new().into_iter(),
-            false => evaluate_exposure(session, &totals, &limits, policy.member_count())
-                .await?
-                .into_iter(),
+            false => open_exposures(session, &breaches).await?.into_iter(),
         };
         let evaluate = |group| {
             layout.find_payment_slot(group).is_none()

@@ -33,6 +33,18 @@ pub async fn evaluate_exposure<E: Exchange>(
     limits: &[u64],
     group_length: usize,
 ) -> Result<Vec<bool>, Abort> {
+    let breaches = compute_breaches(session, totals, limits, group_length).await;
+    open_exposures(session, &breaches).await
+}
+
+/// The part of [`evaluate_exposure`] that opens only uniform values, whatever the `totals`. Returns for each
+/// group two shares, which are both of zero exactly if it passes.
+pub async fn compute_breaches<E: Exchange>(
+    session: &mut Session<E>,
+    totals: &[Extension],
+    limits: &[u64],
+    group_length: usize,
+) -> Vec<[Element; 2]> {
     assert_eq!(totals.len(), limits.len(), "lengths of totals and limits");
     assert!(totals.len().is_multiple_of(group_length), "group_length is {group_length}");
     let mut margins = Margins::default();
@@ -47,11 +59,19 @@ pub async fn evaluate_exposure<E: Exchange>(
     let signs = lane.truncate(&margins, MAX_MAGNITUDE_BIT_COUNT).await;
 
     // The other signs are meaningless if the guard is negative, so they are not added to its sign.
-    let breaches = signs.chunks(group_length + 1).flat_map(|signs| {
-        [signs[..group_length].iter().copied().sum::<Element>(), signs[group_length]]
-    });
-    let breaches = session.authenticate(&Lanes::from_single(breaches.collect())).await;
-    let group_lengths = Lanes::from_single(vec![2; totals.len() / group_length]);
+    let breaches = signs
+        .chunks(group_length + 1)
+        .map(|signs| [signs[..group_length].iter().copied().sum::<Element>(), signs[group_length]]);
+    breaches.collect()
+}
+
+/// Opens whether each group passes. `breaches` are some results of [`compute_breaches`] in `session`.
+pub async fn open_exposures<E: Exchange>(
+    session: &mut Session<E>,
+    breaches: &[[Element; 2]],
+) -> Result<Vec<bool>, Abort> {
+    let group_lengths = Lanes::from_single(vec![2; breaches.len()]);
+    let breaches = session.authenticate(&Lanes::from_single(breaches.concat())).await;
     session.test_zero(&breaches, &group_lengths).await.get_lane(0).map(Vec::from)
 }
 

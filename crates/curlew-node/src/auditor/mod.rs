@@ -129,8 +129,7 @@ async fn drive_auditor(
             router.start_duplication(now_ms, peer);
         }
         for (recipient, frame) in hooks.filter_frames(auditor.poll_frames()) {
-            router.duplicate_frame(now_ms, recipient, &frame);
-            router.send_frame(recipient, frame);
+            router.send_frame(now_ms, recipient, frame);
         }
         send_frames(&endpoint, router.poll_frames(now_ms));
         monitor.refresh(now_ms, || describe_status(&auditor, &router, now_ms));

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use curlew_messages::message::Message;
+use curlew_messages::maintenance::JobId;
+use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::relay::{Envelope, Packet, TunnelEvent};
 use curlew_messages::roster::RosterChange;
-use curlew_messages::{AuditorId, FirmId, NodeId};
+use curlew_messages::{AuditorId, FirmId, NodeId, codec};
 use curlew_relay::{Router, forward_frame};
 use curlew_sim::{Config, Fixture};
 
@@ -47,7 +48,9 @@ impl RouterPair {
     }
 
     fn send_frames(&mut self, frames: &[Bytes]) {
-        frames.iter().for_each(|frame| self.routers[0].send_frame(RECIPIENT, frame.clone()));
+        frames
+            .iter()
+            .for_each(|frame| self.routers[0].send_frame(self.now_ms, RECIPIENT, frame.clone()));
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -205,4 +208,35 @@ fn retired_auditor_has_no_tunnel() {
         }
         assert!(pair.received.is_empty(), "index is {index}");
     }
+}
+
+fn create_fragments() -> [Bytes; 3] {
+    [0, 1, 2].map(|round| {
+        let bytes = vec![0; 200_000].into();
+        Message::JobFragment(JobFragment { job: JobId(1), round, offset: 0, is_last: true, bytes })
+            .to_frame()
+    })
+}
+
+#[test]
+fn fragments_that_a_relay_drops_take_another_one_before_a_job_times_out() {
+    let (mut pair, frames) = (RouterPair::start(ENDS), create_fragments());
+    pair.attack = |_| Vec::new();
+    pair.send_frames(&frames);
+    pair.run_for(2000);
+    assert!(pair.received == frames);
+}
+
+#[test]
+fn fragments_that_a_connection_loses_take_a_tunnel_although_a_relay_acknowledges_them() {
+    let (mut pair, frames) = (RouterPair::start(ENDS), create_fragments());
+    pair.routers[0].handle_connection(pair.now_ms, RECIPIENT, true);
+    pair.run_for(1000);
+    pair.send_frames(&frames);
+    let ids = codec::encode(&vec![(JobId(1), 0u32, 0u64)]);
+    let envelope =
+        Envelope { is_forwarded: true, peer: ENDS[1], packet: Packet::Acknowledgement(&ids) };
+    pair.routers[0].handle_frame(pair.now_ms, RELAYS[0], &Message::Relay(envelope).to_frame());
+    pair.run_for(2000);
+    assert!(pair.received == frames);
 }

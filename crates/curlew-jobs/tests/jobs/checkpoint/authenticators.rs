@@ -80,8 +80,8 @@ impl Oracle {
         harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
             let (attempts, firm) = (attempts.borrow(), network.get_firm(sender).unwrap());
             let attempt = &attempts[&fragment.job];
-            // The comparisons are in the first sequence of rounds.
-            if fragment.round < 1 << 31 {
+            // The comparisons are in the second sequence of rounds.
+            if fragment.round >= 1 << 31 {
                 round.set(fragment.round);
             }
             if !attempt.list_members().contains(&sender) {
@@ -148,7 +148,7 @@ fn three_firms_find_a_total_only_with_the_key_of_its_group() {
             assert!(view.iter().all(|it| it.outcome.exposure.is_unauthenticated));
             assert!(
                 view.iter().all(|it| it.last_round < evaluated.last_round),
-                "no comparison runs"
+                "no comparison is opened"
             );
 
             // The search leaves no trace in the totals.

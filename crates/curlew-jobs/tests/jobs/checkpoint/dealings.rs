@@ -24,6 +24,9 @@ pub fn shift_dealing(
     shifts_sum: bool,
     shifts_run: impl Fn([FirmId; 2]) -> bool,
 ) {
+    if fragment.round > RUN_ROUND {
+        return;
+    }
     let seat_index = attempt.list_members().iter().position(|&id| id == recipient).unwrap();
     if fragment.round == SUM_ROUND && shifts_sum {
         shift_secrets(fragment, attempt.slot_count, seat_index, errors);

@@ -136,7 +136,7 @@ fn dealings_that_are_withheld_or_no_cubics_are_detected() {
 
 #[test]
 fn committee_member_that_lies_or_falls_silent_is_replaced() {
-    for round in [3, 6, 9, 30, 60] {
+    for round in [3, 6, 9, 30, 40, (1 << 31) + 28] {
         assert_liar_is_bypassed(|harness| falsify_round(harness, round, |_, it| flip_bit(it)));
     }
     assert_liar_is_bypassed(|harness| falsify_round(harness, 20, |seat, _| seat != 2));
@@ -144,7 +144,8 @@ fn committee_member_that_lies_or_falls_silent_is_replaced() {
 
 #[test]
 fn committee_member_that_lies_only_about_conservation_is_replaced() {
-    const ROUND: u32 = (1 << 31) + 5;
+    // Without a statement, the first sequence ends before this round.
+    const ROUND: u32 = 50;
     for edit in [|seat, _: &mut _| seat != 2, |_, fragment: &mut _| flip_bit(fragment)] {
         assert_liar_is_bypassed(|harness| {
             harness.state_balances(&[harness.create_statement(GROUP, 0)]);

@@ -238,8 +238,8 @@ fn conservation_adds_no_rounds_to_a_day_close() {
         rounds.take()
     };
     let (without, with) = (list_rounds(false), list_rounds(true));
-    // The further rounds are a second sequence, which starts before the first one ends.
+    // The further rounds overlap with those of the exposures, which are a sequence of their own.
     assert!(with.len() > without.len() && !with.is_sorted());
-    let count_main = |rounds: &[u32]| rounds.iter().filter(|&&round| round < 1 << 31).count();
+    let count_main = |rounds: &[u32]| rounds.iter().filter(|&&round| round >= 1 << 31).count();
     assert_eq!(count_main(&with), count_main(&without));
 }

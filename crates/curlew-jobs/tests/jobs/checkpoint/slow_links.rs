@@ -42,6 +42,6 @@ fn breach_shows_within_sixty_seconds_despite_a_crash_a_cut_off_and_a_new_policy(
 
 #[test]
 #[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_after_four_computations_with_long_outliers() {
-    assert_breach_is_timely(0, 150);
+fn known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
+    (0..20).for_each(|seed| assert_breach_is_timely(seed, 150));
 }

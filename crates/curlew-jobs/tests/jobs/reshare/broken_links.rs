@@ -6,7 +6,7 @@ use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, Simulation};
 
 use super::support::*;
-use crate::support::{break_links, erase_disks, run_until, start_with_payments};
+use crate::support::{break_links, erase_disks, run_until, start_with_payments, sweep_seeds};
 
 fn is_checkpoint_current(simulation: &Simulation) -> bool {
     let status = simulation.get_status();
@@ -96,6 +96,7 @@ fn measure_checkpoint_delay_ms(seed: u64, period_s: usize) -> u64 {
         simulation.submit_payments(MemberId(0), 3, 3);
         simulation.run_for(1000);
         let (status, now_ms) = (simulation.get_status(), simulation.now_ms());
+        assert!(status.suspects.is_empty(), "{:?}", status.suspects);
         uncovered.retain(|&(end, _)| end > status.checkpoints.end_position);
         uncovered.push((status.positions.end, now_ms));
         max_delay_ms = max_delay_ms.max(now_ms - uncovered[0].1);
@@ -104,10 +105,11 @@ fn measure_checkpoint_delay_ms(seed: u64, period_s: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "no checkpoint within 60 s with period_s = 2")]
-fn known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change() {
-    for period_s in [100, 2] {
-        let delay_ms = measure_checkpoint_delay_ms(0, period_s);
-        assert!(delay_ms < 60_000, "no checkpoint within 60 s with period_s = {period_s}");
-    }
+fn checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change() {
+    sweep_seeds(&[0], |seed| {
+        for period_s in [100, 2] {
+            let delay_ms = measure_checkpoint_delay_ms(seed, period_s);
+            assert!(delay_ms < 60_000, "no checkpoint within 60 s with period_s = {period_s}");
+        }
+    });
 }
