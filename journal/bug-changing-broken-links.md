@@ -22,3 +22,8 @@ The acknowledgements change every simulated run with a job. In seed 0 of `retrie
 requires two runs with retries. Of 200 seeds, that test fails 15 before this change and 20 after it; in 7 and 9 of them the two withholding liars keep the refresh unfinished for 300 s.
 
 **Cost.** Up to two small frames a second for each pair in a job, and up to 512 MiB of retained fragments. A job notices a crash up to 2.5 s later.
+
+The changed runs also gave `member_and_two_liars_among_six_or_seven_holders_stop_no_close` its worst case: 11 failed attempts and the wait of 30 s exceeded its 45 s. A row is now disputed
+after 20 s if no auditor is down, since no further holder can return then.
+
+**Scripts.** Before the fix, `changing_links.py` reported 76 s and an eviction. After it, it passes with 35 s and no suspect, at a load average of 600.

@@ -111,6 +111,23 @@ fn resumed_reaudit_counts_the_positions_that_expired_while_it_was_cancelled() {
 }
 
 #[test]
+fn repair_for_a_checkpoint_preempts_the_retry_of_a_reaudit() {
+    let mut simulation = start_with_new_policy(Config::new(0, 12));
+    // The summary fails at once, and the retry would hold its lock for 45 s.
+    simulation.set_post_filter(|post| {
+        remove_endorsement(post)
+            && !matches!(post.body, PostBody::Reaudit(ReauditPost::Vote { .. }))
+    });
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    simulation.run_for(3000);
+    let stopped = Vec::from_iter(simulation.list_rows()[&1][..2].iter().map(|row| row.0));
+    crash_auditors(&mut simulation, &stopped);
+    let is_folded = |it: &Simulation| it.get_status().checkpoints.end_position > 1;
+    assert!(!is_folded(&simulation) && run_until(&mut simulation, 25_000, is_folded));
+}
+
+#[test]
 fn repair_for_a_checkpoint_preempts_a_slow_reaudit_job() {
     let mut simulation = start_with_new_policy(Config::new(0, 12));
     simulation.set_post_filter(|post| {

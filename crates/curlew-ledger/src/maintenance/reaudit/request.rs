@@ -76,6 +76,9 @@ pub(super) struct Reaudit {
     /// Positions that get no verdict. They are pending until `stranded_count` includes their payments.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     skipped: VecDeque<ReauditTask>,
+    /// The time of the first preemption since a job last ran to its end.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    first_preemption_ms: Option<u64>,
 }
 
 impl Reaudit {
@@ -102,6 +105,7 @@ impl Reaudit {
             itemized_until_ms: 0,
             multiplication_budget: BUDGET.initial_size,
             skipped: VecDeque::new(),
+            first_preemption_ms: None,
         }
     }
 
@@ -316,6 +320,7 @@ impl Reaudit {
         progress: Progress,
     ) {
         let (now_ms, has_verdicts) = (context.now.time_ms, progress.verdict_count > 0);
+        self.first_preemption_ms = None;
         self.status.verdict_count += progress.verdict_count;
         self.status.failure_count += progress.failure_count;
         if !context.network.has_revised_rules() {

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Resharing;
 use super::campaign::Progress;
+use crate::maintenance::Context;
+
+/// How much earlier a row is disputed if no auditor is down, so that no further holder can return.
+const DEADLINE_REDUCTION_MS: u64 = 10_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Disputes {
@@ -29,10 +33,13 @@ impl Resharing {
     }
 
     /// Makes the conflicting rows disputed once a checkpoint's repair has passed its deadline.
-    pub(super) fn dispute_overdue_rows(&mut self, now_ms: u64) {
+    pub(super) fn dispute_overdue_rows(&mut self, context: &Context<'_>) {
+        let now_ms = context.now.time_ms;
+        let reduction_ms = if context.silent.is_empty() { DEADLINE_REDUCTION_MS } else { 0 };
         let Disputes { conflicting, disputed } = &mut self.disputes;
         if !conflicting.is_empty()
-            && let Some(campaign) = self.campaigns.values_mut().find(|it| it.is_overdue(now_ms))
+            && let Some(campaign) =
+                self.campaigns.values_mut().find(|it| it.is_overdue(now_ms + reduction_ms))
         {
             let kept = disputed.iter_range(self.flow_start..TOTALS_START);
             *disputed = kept.chain(std::mem::take(conflicting).iter()).collect();

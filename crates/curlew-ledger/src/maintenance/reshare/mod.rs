@@ -275,7 +275,7 @@ impl Resharing {
                 campaign.record_progress(context, attempt.task, &progress);
             }
         }
-        self.dispute_overdue_rows(now_ms);
+        self.dispute_overdue_rows(context);
         for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
             // A stranded row still names its lost holders.
             if matches!(campaign.status.purpose, Purpose::Loss(_))

@@ -89,6 +89,7 @@ impl super::Reaudit {
             itemized_until_ms: 0,
             multiplication_budget: old.multiplication_budget,
             skipped: Default::default(),
+            first_preemption_ms: None,
         }
     }
 }
