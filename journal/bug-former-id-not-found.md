@@ -12,3 +12,8 @@ Only ISO 20022 payments can share a former id, so any other row now keeps an acc
 **Test.** `payment_keeps_its_former_id_after_a_byte_order_mark_or_the_loss_of_its_key` failed at its first case without the fixes. Both cases of the script exit with 0.
 
 **Cost.** A new message with the former id and the date of a payment under a lost key is a conflict too, and needs another `MsgId`. The date is public, so a constant `MsgId` blocks no other day.
+
+## A rounded party
+
+The tester's other lead was right: the reader refused a party such as `1.5E+3` before any lookup, although earlier releases had accepted it. It now refuses only the spelling that they refused, and
+validation refuses the others for a new payment. `rounded_party_that_an_earlier_release_accepted_can_be_repeated` failed without that. A rounded `payment_id` stays an error in any file, since it may merge two payments.

@@ -304,10 +304,25 @@ fn party_in_an_ignored_column_is_found_in_any_spelling() {
 }
 
 #[test]
+fn rounded_party_that_an_earlier_release_accepted_can_be_repeated() {
+    for (title, cell) in [("creditor_agent", "1.5E+3"), ("other_identifiers", "1.0277E+12")] {
+        let records = read_records(format!("{HEADER},{title}\n{ROW},{cell}")).unwrap();
+        assert!(records[0].parse_fields().is_ok() && records[0].validate().is_err(), "{cell}");
+    }
+}
+
+#[test]
 fn rounded_number_is_an_error_in_every_party_column() {
     for title in ["creditor_agent", "other_identifier_1", "other_names"] {
         for cell in ["1.0277E+12", "\"1,0277E+012\"", "1.0277e+12", "1E+12", "1.0277E12"] {
-            assert_error(read_records(format!("{HEADER},{title}\n{ROW},{cell}")), "scientific");
+            let result =
+                read_records(format!("{HEADER},{title}\n{ROW},{cell}")).and_then(|records| {
+                    records[0]
+                        .validate()
+                        .map(drop)
+                        .map_err(|it| InputError::from_payment_error(2, it))
+                });
+            assert_error(result, "scientific");
         }
     }
     assert!(read_records(format!("{HEADER},other_identifiers\n{ROW},1E12;1.E-TRADE+12")).is_ok());

@@ -198,10 +198,6 @@ impl RowConverter {
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
         };
-        if let Some((field, ..)) = record.iter_parties().find(|(.., text)| is_rounded_number(text))
-        {
-            return Err(InputError::new(ROUNDED_NUMBER).with_field(field));
-        }
         // A line break may separate two values or wrap one, so both readings are screened.
         let list_indices = self.other_identifier_indices.iter().chain(&self.other_name_indices);
         let wrapped_values = list_indices.flat_map(|&index| find_wrapped_values(row.get(index)));
@@ -251,7 +247,7 @@ impl RowConverter {
             if cell.is_empty() && is_required {
                 return Err(InputError::new(PaymentFault::Empty).with_field(field));
             }
-            if field == "payment_id" && is_rounded_number(cell) {
+            if is_rounded_cell(field, cell) {
                 return Err(InputError::new(ROUNDED_NUMBER).with_field(field));
             }
         }
@@ -266,6 +262,14 @@ impl RowConverter {
             None => Ok(()),
         }
     }
+}
+
+/// Whether `cell` is a rounded number that no repetition of a file can have either. The other spellings
+/// of a party are refused by [`PaymentRecord::validate`], which applies only to a new payment.
+fn is_rounded_cell(field: &str, cell: &str) -> bool {
+    let is_spreadsheet_form =
+        matches!(cell.as_bytes(), [b'1'..=b'9', b'.' | b',', .., b'E', b'+', _, _]);
+    (field == "payment_id" || (field != "amount" && is_spreadsheet_form)) && is_rounded_number(cell)
 }
 
 type SplitCell = fn(&str) -> Vec<Cow<'_, str>>;
