@@ -21,7 +21,7 @@ That needed two further changes:
 | Let the next owner of the shard count. | A takeover needs a block. |
 | Count only once the dealing process has failed. | A partitioned one looks the same, and would still answer `pending`. |
 
-**Tests.** `gateway_recovery::vote_recovery`, whose first test was the expected failure. On processes, 12 payments had no verdict 60 s after a restart with 4 of 8 ledger nodes down. With the
+**Tests.** `gateway_recovery::vote_recovery`, whose first test was the expected failure. Each failed with its part of the fix disabled. On processes, 12 payments had no verdict 60 s after a restart with 4 of 8 ledger nodes down. With the
 fix they had one after 13 s, and after 22 s with 2 of 3 replicas killed. With every ledger node down and the auditors restarted, it took 9 and 16 s. The load average was above 200.
 
 **Cost.** With replicas, a lookup gets 503 instead of `pending` if the payment has had no verdict for 5 s, 4 of its auditors are unreachable, and a process is down or has restarted. The index has a further row.

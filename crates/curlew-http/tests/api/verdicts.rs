@@ -170,3 +170,14 @@ async fn stream_neither_repeats_nor_misses_across_restarts() {
         assert_eq!(history.outcomes.len(), expected.len(), "seed {seed}");
     }
 }
+
+#[tokio::test]
+async fn only_a_page_with_unknown_verdicts_is_incomplete() {
+    let fixture = Fixture::start().await;
+    let [unknown, pending] = [(); 2].map(|()| fixture.backend.add_transaction(MemberId(0), None));
+    fixture.backend.mark_verdict_unknown(unknown);
+    for (from, expected) in [(unknown, true), (pending, false)] {
+        let response = fixture.send_get(&format!("/v1/verdicts?from={from}")).await;
+        assert_eq!(response.headers().contains_key(curlew_api::INCOMPLETE_HEADER), expected);
+    }
+}

@@ -128,6 +128,11 @@ impl TestBackend {
         self.changes.send_modify(|count| *count += 1);
     }
 
+    pub fn mark_verdict_unknown(&self, position: u64) {
+        self.lock_state().transactions[position as usize / 2].is_verdict_unknown = true;
+        self.changes.send_modify(|count| *count += 1);
+    }
+
     /// Discards pending payments and all subscribers, as a gateway does in a crash.
     pub fn simulate_crash(&self) {
         let state = &mut *self.lock_state();
