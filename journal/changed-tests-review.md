@@ -1,7 +1,7 @@
 # Review of the tests that changed with the fixes
 
 A model that wrote none of the changes compared each test with its earlier form. The review covers those that
-[the earlier one](bug-weakened-tests.md) left unread, and every change of an existing test from 0586695 to e1ebc59.
+[the earlier one](bug-weakened-tests.md) left unread, and every change of an existing test from 0586695 to b248264.
 
 | test | was the old check wrong? | judgement |
 | --- | --- | --- |
@@ -26,5 +26,8 @@ A model that wrote none of the changes compared each test with its earlier form.
 | `array_is_queued_atomically_...` | No. | The fixed case pauses the coordinator for at most 15 s. The longer pause remains an expected failure. |
 | `refusal_of_an_early_statement_outlasts_its_reason_...` | Yes. It required a delayed copy to be accepted. | Stricter. |
 | `payment_of_an_earlier_release_conflicts_with_other_address_lines` | Yes. The simulator does not run that comparison. | As strict, on real processes. |
+| `retries_exclude_two_liars_...` | Its precondition, a retry, depends on the draws. | As strict: two runs must still have a retry, and every retry must exclude both liars. |
+| the rounds in `checkpoint/{liars,progress,authenticators}.rs` | The two sequences of rounds changed their roles. | As strict, by reading: both sequences still get a lie. |
+| `rounded_number_is_an_error_in_every_party_column` | Yes. The reader refused the repetition of an accepted payment. | Narrower: the test calls `validate` itself. The commands call it too, but no test shows that for these columns. |
 
 The other changes only removed `should_panic`, or followed a new field or variant. The system passes the four restored or tightened tests.

@@ -10,7 +10,7 @@ corrupts them, and then inserts, stages, commits, scrubs, restarts and erases. B
 | `job_messages` | 3,357, in three processes of 15 minutes | 1,500 | 0 |
 | `vault_files` | 42,131, in 13 minutes | 4,000 | 0 |
 
-These ran at 5d91862, on a loaded machine. With an unchecked length planted in the reader of resharing messages, the 34th random input failed. No bug was planted for `vault_files`.
+These ran at 02c9a4c, on a loaded machine. With an unchecked length planted in the reader of resharing messages, the 34th random input failed. No bug was planted for `vault_files`.
 
 **Not covered.** The runs are short. `job_messages` has 4 payments, so no message has a second fragment; it changes no post or relay packet, and does not require a job to finish
 while the liars act. CI compiles both targets and runs neither.

@@ -13,7 +13,7 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
-Changed tests that a second reader judged weaker, or has not read:
+Changed tests that a second reader judged weaker, or has not read; the others are [reviewed](changed-tests-review.md):
 
 | test | change |
 | --- | --- |
@@ -22,5 +22,3 @@ Changed tests that a second reader judged weaker, or has not read:
 | two tests of delayed statements | They expect a rejection that the Rust client retries. |
 | `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
 | `balances.rs`, `totals.rs` | The rows with `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |
-| `statement_order.rs` | It opens a connection after each result. Not reviewed. |
-| the tests of two liars, quotas and withholders; the upgrade's `open-batch` fixture; `lose_segment_files`; the failed attempts under outliers | Not reviewed. |
