@@ -8,6 +8,6 @@
 
 **Fix.** It repeats its lookups if that position has moved meanwhile, which also covers pruning.
 
-**Test.** `lookup_that_an_import_overtakes_is_repeated` covers only the repetition. The window on processes is about 100 ms, so only the script shows the whole case.
+**Test.** `lookup_that_an_import_overtakes_is_repeated` covers only the repetition. The window on processes is about 100 ms, so only the script shows the whole case. It exits with 0.
 
 **Cost.** Two more reads of the index for each request.

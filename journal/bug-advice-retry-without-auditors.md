@@ -8,6 +8,6 @@
 
 **Fix.** The log answers from its start, and abstains only where it has no confirmed mark. A confirmation is now synced at once, so that it outlasts a kill.
 
-**Test.** `retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors`, with 1 and 3 processes, failed before the fix.
+**Test.** `retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors` failed before the fix, and now also runs with 3 processes. The script exits with 0.
 
 **Cost.** One more sync for each group of advices. A request that a crash interrupted before its confirmation still waits for the counters.

@@ -10,7 +10,7 @@
 | An empty slot read as "no further write". Ledger nodes may lose their disks one after another. | The log records the latest session of which a quorum has stored a counter. After a crash, `f + 1` nodes must have one of that or a later session, or the log fails closed. | `revert_is_a_loss_although_every_counter_is_lost`, and on processes `revert_is_a_loss_although_every_ledger_node_has_lost_its_counters` |
 | From reading: a sole process confirmed a mark before its counter was stored. A revert could bring back a revoked mark, which gave a second key a receipt. | It confirms the mark after the counter. | `revoked_mark_that_a_revert_brings_back_gives_no_receipt_at_a_sole_process` |
 
-Each test fails with its fix disabled. With at most `f` faulty ledger nodes, `f + 1` have a counter, so no crash or power loss fails closed. After a graceful stop the log needs none.
+Each test fails with its fix disabled. `repro_k6_advice_log_revert.py` exits with 0; no real power loss was run. With at most `f` faulty ledger nodes, `f + 1` have a counter, so no crash or power loss fails closed. After a graceful stop the log needs none.
 
 **Cost.** A ledger node syncs up to 20 times a second, also when idle. A first receipt waits up to 50 ms longer, and for two further syncs.
 

@@ -17,4 +17,4 @@ For the same reason a lookup still gives `too_few_auditors`, the reason of the l
 
 A model tester of the core showed, with `repro_refusal_forgotten_after_removal.py`, that such content erased the first refusal: a copy of the refused request was then accepted. Only barred attempts
 had a row under their content tag. Now every own transaction has one, which doubles those rows of the index.
-`refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits` failed before the fix.
+`refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits` failed before the fix. The script exits with 0.

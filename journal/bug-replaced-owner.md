@@ -8,6 +8,6 @@
 | For 2 s of a partition, the former owner answered `refused` for a payment whose new attempt was accepted. | Only an unfinished attempt needed a read barrier. | So does a refused one. | `former_owner_reports_no_refusal_of_an_accepted_payment` |
 | The tester's lead: it also reported a replaced revision as current. | No statement needed a barrier. | Each does. | `former_owner_reports_no_replaced_revision_as_current` |
 
-Each test failed without its fix.
+Each test failed without its fix. Both scripts exit with 0.
 
 **Cost.** With several processes these requests take a further round trip to the ledger nodes, which learn their times. If an owner fails before a correction is ordered, the client must send it again.
