@@ -87,4 +87,10 @@ pub trait StateMachine: Send + 'static {
 
     /// Replaces the state with `snapshot`. It can follow any block, or replace its `apply_beacon`.
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), RestoreError>;
+
+    /// Returns whether `snapshot` is of a release whose blocks get the same results only from its last
+    /// snapshot on. A node then signs no result until a quorum has no snapshot beyond its height.
+    fn has_earlier_rules(&self, _snapshot: &[u8]) -> bool {
+        false
+    }
 }

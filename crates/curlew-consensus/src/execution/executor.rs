@@ -46,6 +46,8 @@ struct Executor<M> {
     /// Set from the execution of an epoch's last block until its handover.
     next_membership: Option<Membership>,
     writer: Writer,
+    /// [`StateMachine::has_earlier_rules`] of the restored snapshot, until a quorum has no later one.
+    has_earlier_rules: bool,
 }
 
 /// Recovers the state from disk, and then follows the finalized chain.
@@ -72,6 +74,7 @@ pub async fn run_executor(
         },
         next_membership: None,
         writer: Writer::default(),
+        has_earlier_rules: false,
     };
     executor.recover_state(snapshot).await?;
     executor.node.completeness.resume_repair();
@@ -94,7 +97,7 @@ impl<M: StateMachine> Executor<M> {
                 tracing::warn!(%error, "cannot replay the disk; asking the peers for a snapshot");
                 let min_height = self.node.chain.get_executed_height();
                 let (height, payload) =
-                    download_snapshot(&self.node, min_height).await.ok_or(error)?;
+                    download_snapshot(&self.node, min_height, false).await.ok_or(error)?;
                 self.install_snapshot(height, payload).await
             }
             result => result,
@@ -146,16 +149,18 @@ impl<M: StateMachine> Executor<M> {
     /// `tip_height`; it leaves a gap in the archive. Returns false if the replay should go ahead.
     async fn try_install_snapshot(&mut self, tip_height: u64) -> Result<bool, ConsensusError> {
         let node = self.node.clone();
-        let min_height = self.position.height + node.config.snapshot_interval_blocks.div_ceil(4);
-        // A peer can present an old finalization, so a node at the genesis asks in any case.
-        if tip_height <= min_height && self.position.height > 0 {
+        let min_gain = node.config.snapshot_interval_blocks.div_ceil(4);
+        let min_height = self.position.height + if self.has_earlier_rules { 0 } else { min_gain };
+        // A peer can present an old finalization, so a node whose replay may diverge asks in any case.
+        if tip_height <= min_height && self.position.height > 0 && !self.has_earlier_rules {
             return Ok(false);
         }
         let snapshot = tokio::select! {
-            snapshot = download_snapshot(&node, min_height) => snapshot,
+            snapshot = download_snapshot(&node, min_height, self.has_earlier_rules) => snapshot,
             // The nodes that were asked may have left.
             () = node.wait_for_epoch(node.get_committee().epoch + 1) => return Ok(true),
         };
+        self.has_earlier_rules = false;
         let Some((height, payload)) = snapshot else { return Ok(false) };
         self.install_snapshot(height, payload).await.map(|()| true)
     }
@@ -373,6 +378,7 @@ impl<M: StateMachine> Executor<M> {
         let snapshot: Snapshot =
             codec::decode(payload).ok_or_else(|| to_error("unknown format".into()))?;
         self.machine.restore(&snapshot.state).map_err(to_error)?;
+        self.has_earlier_rules = self.machine.has_earlier_rules(&snapshot.state);
         (self.position, self.next_membership) = (snapshot.position, None);
         self.start_application(snapshot.setup, snapshot.membership);
         self.node.publish_height(self.position.height);
@@ -391,7 +397,7 @@ async fn download_snapshot_after_stall(node: &Node) -> (u64, Vec<u8>) {
         // The executor may be downloading a snapshot itself.
         if get_next_height() == next_height
             && node.snapshot_download.try_lock().is_ok()
-            && let Some((height, payload)) = download_snapshot(node, next_height).await
+            && let Some((height, payload)) = download_snapshot(node, next_height, false).await
             && height > get_next_height()
         {
             return (height, payload);

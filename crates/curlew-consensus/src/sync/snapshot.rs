@@ -2,8 +2,8 @@
 //!
 //! Without one, the node executes the blocks and signs their results. An earlier release may have
 //! executed the oldest blocks under other rules, so this node's share and f Byzantine ones would
-//! certify a second history. A node therefore starts from the genesis only if a whole quorum has no
-//! snapshot.
+//! certify a second history. A node therefore starts from the genesis, or from such a
+//! release's snapshot, only if a whole quorum has no later one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,12 +27,18 @@ const MAX_CHUNK_ATTEMPT_COUNT: usize = 3;
 type Reports = BTreeMap<SnapshotInfo, BTreeSet<usize>>;
 
 /// Returns the height and payload of the latest snapshot above `min_height`, or `None` if a quorum
-/// has none in common. Giving up sooner would make the caller replay all history.
-pub async fn download_snapshot(node: &Node, min_height: u64) -> Option<(u64, Vec<u8>)> {
+/// has none in common. Giving up sooner would make the caller replay all history. With
+/// `has_earlier_rules`, `None` takes a quorum without any such snapshot.
+pub async fn download_snapshot(
+    node: &Node,
+    min_height: u64,
+    has_earlier_rules: bool,
+) -> Option<(u64, Vec<u8>)> {
     let _guard = node.snapshot_download.lock().await;
     loop {
         let committee = node.get_committee();
-        let Some(reports) = collect_reports(node, &committee, min_height).await else {
+        let Some(reports) = collect_reports(node, &committee, min_height, has_earlier_rules).await
+        else {
             tokio::time::sleep(RETRY_DELAY).await;
             continue;
         };
@@ -52,8 +58,9 @@ async fn collect_reports(
     node: &Node,
     committee: &ValidatorSet,
     min_height: u64,
+    has_earlier_rules: bool,
 ) -> Option<Reports> {
-    let is_at_genesis = node.chain.get_executed_height() == 0;
+    let may_diverge = has_earlier_rules || node.chain.get_executed_height() == 0;
     let mut responses = node.poll_peers(committee, Request::Snapshots);
     // The count of the nodes that permit a replay includes this one.
     let (mut reports, mut replay_count, mut timeout) = (Reports::new(), 1, POLL_TIMEOUT);
@@ -64,7 +71,7 @@ async fn collect_reports(
     while let Ok(Some((peer, response))) = tokio::time::timeout(timeout, responses.next()).await {
         let Response::Snapshots(mut snapshots) = response else { continue };
         snapshots.retain(|info| info.height > min_height);
-        replay_count += usize::from(!is_at_genesis || snapshots.is_empty());
+        replay_count += usize::from(!may_diverge || snapshots.is_empty());
         for info in snapshots {
             reports.entry(info).or_default().extend(committee.find_index(&peer));
         }

@@ -17,6 +17,7 @@ pub fn list_trials() -> Vec<Trial> {
         certified_blocks_survive_repeated_kills_of_every_node,
         empty_disk_catches_up_from_a_snapshot_and_backfills,
         empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots,
+        earlier_release_is_not_replayed_unless_a_quorum_lacks_later_snapshots,
         lost_disk_never_votes_in_a_view_that_it_may_have_voted_in,
         old_disk_is_detected_after_every_node_restarts,
         archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers,
@@ -94,6 +95,32 @@ fn empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots() {
         it.get_status(3).height >= it.history.len() as u64
     });
     assert!(cluster.get_metric(3, "curlew_consensus_installed_snapshots_total") >= 1);
+}
+
+/// Node 2 reports no snapshot to node 3, as a Byzantine node could, and node 1 is slow.
+fn earlier_release_is_not_replayed_unless_a_quorum_lacks_later_snapshots() {
+    let mut cluster = create_snapshotting_cluster();
+    cluster.specifications.iter_mut().for_each(|it| it.has_earlier_rules = true);
+    let mut cluster = start_all(cluster);
+    cluster.commit_entries(3, 30);
+    // An upgrade restarts every node from such a snapshot.
+    cluster.kill(0..4);
+    cluster.start(0..4);
+    cluster.wait_until_ready(0..4);
+    cluster.commit_entries(3, 2);
+    cluster.kill([3]);
+    cluster.commit_entries(0, 2);
+    let unexecuted_height = cluster.get_status(0).height;
+    cluster.commit_entries(0, 30);
+    cluster.begin_fault(1, Fault::Pause);
+    cluster.begin_fault(2, Fault::DiskLoss);
+    cluster.start(2..4);
+    std::thread::sleep(OBSERVATION_TIME);
+    assert!(cluster.get_status(3).height < unexecuted_height, "node 3 has replayed blocks");
+    cluster.end_fault(1, Fault::Pause);
+    cluster.wait_until("node 3 has caught up", |it| {
+        it.get_status(3).height >= it.history.len() as u64
+    });
 }
 
 fn lost_disk_never_votes_in_a_view_that_it_may_have_voted_in() {

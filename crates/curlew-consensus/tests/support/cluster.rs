@@ -73,6 +73,7 @@ impl Cluster {
             snapshot_interval_blocks: 1024,
             has_pending_deadline: false,
             first_replayable_height: 0,
+            has_earlier_rules: false,
             blocked_height: 0,
             misbehavior: None,
             quota_burst_bytes: None,

@@ -43,6 +43,8 @@ pub struct Specification {
     pub has_pending_deadline: bool,
     /// Lower heights get other results, like blocks that an earlier release executed.
     pub first_replayable_height: u64,
+    /// Whether every snapshot counts as one of an earlier release.
+    pub has_earlier_rules: bool,
     /// The height whose execution waits for [`Command::UnblockExecution`], or 0.
     pub blocked_height: u64,
     pub misbehavior: Option<Misbehavior>,
@@ -137,6 +139,7 @@ struct HashMachine {
     height: u64,
     has_pending_deadline: bool,
     first_replayable_height: u64,
+    has_earlier_rules: bool,
     blocked_height: u64,
 }
 
@@ -196,6 +199,10 @@ impl StateMachine for HashMachine {
         self.height = u64::from_le_bytes(snapshot[32..40].try_into()?);
         Ok(())
     }
+
+    fn has_earlier_rules(&self, _: &[u8]) -> bool {
+        self.has_earlier_rules
+    }
 }
 
 pub fn create_keystore(index: usize) -> SoftwareKeystore {
@@ -234,6 +241,7 @@ pub fn run_if_node_process() {
         height: 0,
         has_pending_deadline: specification.has_pending_deadline,
         first_replayable_height: specification.first_replayable_height,
+        has_earlier_rules: specification.has_earlier_rules,
         blocked_height: specification.blocked_height,
     };
     if let Err(error) = curlew_consensus::run(config, machine, serve_commands) {

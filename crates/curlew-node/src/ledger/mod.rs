@@ -289,4 +289,9 @@ impl StateMachine for ReplicaAdapter {
         self.publish_state();
         Ok(())
     }
+
+    /// Release 0.1.0 wrote format version 1.
+    fn has_earlier_rules(&self, snapshot: &[u8]) -> bool {
+        snapshot.first() == Some(&1)
+    }
 }
