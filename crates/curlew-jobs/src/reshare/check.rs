@@ -58,8 +58,8 @@ struct CheckedRows {
     unverified: Vec<u64>,
 }
 
-/// What remains to be shown after the check of the values. Any 4 old values fit a cubic, and so do
-/// those of 3 honest holders and of 2 liars that had a fourth evicted.
+/// What remains to be shown after the check of the values. Any 4 old values fit a cubic, and so can
+/// those of 3 honest holders and of 2 liars.
 #[derive(Clone, Copy, Default)]
 struct Assurance {
     /// Whether the new holders check the row's tags.
@@ -211,14 +211,12 @@ impl Checker<'_> {
         let has_tags = info.position < TOTALS_START || row.description.record_length > 0;
         // If a valid tag fails, a holder lies, and the row waits for another one.
         let has_valid_tags = has_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
-        if old_holder_count > THRESHOLD && self.assignment.list_ambiguous_holders(info).is_empty() {
-            // This check only corroborates the row, so it is left out if it could keep the row from moving.
-            let Assignment { omitted, receivers, .. } = self.assignment;
-            let needs_tags = has_valid_tags
-                && repair_mode == RepairMode::Normal
-                && !self.assignment.list_omitted_holders(info).is_empty()
-                && !omitted.iter().any(|id| receivers.contains(id));
-            return Some(Assurance { needs_tags, is_forced: false, has_few_holders });
+        // Two liars can put 5 values on another cubic, so only a row without valid tags skips their check.
+        if old_holder_count > THRESHOLD
+            && !has_valid_tags
+            && self.assignment.list_ambiguous_holders(info).is_empty()
+        {
+            return Some(Assurance { has_few_holders, ..Assurance::default() });
         }
         let awaits_holder =
             old_holder_count == THRESHOLD && !self.assignment.has_only_four_holders(info);

@@ -259,3 +259,21 @@ fn member_and_two_liars_among_seven_holders_change_nothing_whichever_pair_is_omi
     assert!(network.list_commits().iter().filter(|it| !it.failed_tags.is_empty()).count() >= 2);
     network.assert_unchanged(7, &holders[..2]);
 }
+
+#[test]
+fn two_liars_without_the_keys_change_no_row_while_two_other_holders_are_down() {
+    for (seed, select) in (0..4).zip([RECORD, FLOW].into_iter().cycle()) {
+        let mut network = Network::start(seed, 1);
+        let holders = Vec::from_iter(network.simulation.list_rows()[&1].iter().map(|row| row.0));
+        let liars = &holders[seed as usize..][..2];
+        forge_shares_without_keys(&network.simulation, liars, holders[6], select);
+        let crash = crash_auditors(&mut network.simulation, &holders[5..]);
+        network.start_refresh();
+        network.wait_for_campaigns(45_000);
+        assert_eq!(network.get_refresh().unwrap().moved_count, 0, "seed {seed}");
+        network.simulation.end_fault(crash);
+        assert!(network.wait_for_campaigns(300_000), "seed {seed}");
+        assert_eq!(network.get_refresh().unwrap().unverified_count, 0, "seed {seed}");
+        network.assert_unchanged(7, &[]);
+    }
+}

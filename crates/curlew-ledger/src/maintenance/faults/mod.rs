@@ -12,6 +12,7 @@ mod conflict;
 mod detector;
 mod links;
 mod selection;
+mod tag_checks;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub(super) use self::detector::FailureDetector;
 pub(super) use self::links::BrokenLinks;
 use self::links::LinkReports;
 pub(super) use self::selection::{Candidate, Selection};
+use self::tag_checks::TagCheckHistory;
 
 /// How long the ledger remembers evidence against an auditor.
 pub(super) const EVIDENCE_LIFETIME_MS: u64 = 600_000;
@@ -101,6 +103,8 @@ pub(super) struct FaultTable {
     failure_count: u64,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) links: LinkReports,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) tag_checks: TagCheckHistory,
 }
 
 impl FaultTable {

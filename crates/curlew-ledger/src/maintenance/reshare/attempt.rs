@@ -331,7 +331,15 @@ impl Attempt {
         let rejected = tagged.subtract(&passed).subtract(&forced);
         let (positions, missing) = seats.select_held(&positions.subtract(&rejected));
         let unverified = forced.subtract(&forced.subtract(&positions));
-        let aborted = seats.select_complete(tagged).subtract(&passed).subtract(&failed_tags);
+        let checked = seats.select_complete(tagged);
+        let aborted = checked.subtract(&passed).subtract(&failed_tags);
+        if context.network.has_revised_rules() && !checked.is_empty() {
+            context.fault_table.tag_checks.record_job(
+                context.network,
+                excluded,
+                !aborted.is_empty(),
+            );
+        }
         let has_failed =
             positions.len() < self.assignment.positions.len() || self.repairs_missing_seats;
         if has_failed && !context.is_congested() {

@@ -1,0 +1,34 @@
+//! What completed tag checks show about a liar whose aborts name nobody: it had no seat in them.
+
+use curlew_messages::Network;
+use curlew_messages::genesis::AuditorId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TagCheckHistory {
+    /// The auditors without a seat in the latest job whose tag checks all completed.
+    excluded: Vec<AuditorId>,
+    /// Whether one of them could get a seat in the latest job, and that had an abort.
+    is_exclusion_due: bool,
+}
+
+impl TagCheckHistory {
+    /// Records a job with tag checks in which `excluded` got no seat.
+    pub(crate) fn record_job(
+        &mut self,
+        network: &Network,
+        excluded: &[AuditorId],
+        has_abort: bool,
+    ) {
+        if !has_abort {
+            self.excluded = excluded.to_vec();
+        }
+        self.is_exclusion_due =
+            network.auditors().any(|id| self.excluded.contains(&id) && !excluded.contains(&id));
+    }
+
+    /// Whether the next job should give `auditor` no seat.
+    pub(crate) fn excludes_auditor(&self, auditor: AuditorId) -> bool {
+        self.is_exclusion_due && self.excluded.contains(&auditor)
+    }
+}
