@@ -21,7 +21,8 @@ see `wait_for_a_fifth_holder_ends_although_short_jobs_alternate_with_idle_blocks
 `repro_three_firm_outage_blocks_jobs.py` exit with 0.
 
 **Cost.** More rows move from 4 holders, where a member and one lying holder can change that member's payment. Three liars and
-4 absent holders can now hide a row from a job; two cannot.
+4 absent holders can now hide a row from a campaign; two cannot. All 7 of its holders are then faulty, and jobs are promised against 2 lying firms. No answer is wrong:
+a checkpoint counts its rows, and `payment_that_three_liars_deny_while_its_other_holders_are_down_is_counted_as_stranded` shows that a re-audit reports it.
 
 ## Absences in 5 firms
 

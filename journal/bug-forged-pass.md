@@ -46,3 +46,14 @@ of the payment, so a rule on verified shares accepts both or refuses both.
 
 The argument stands for this proof system. A network of fewer than 10 firms accepts both runs; its ledger does not tolerate 3 whole firms either. A larger one refuses both, which
 takes 3 firms' auditors lost and a fourth firm faulty (`known_issue_ten_firms_accept_payments_with_three_lost_and_one_withholder`).
+
+**The promises decide both cases.** Let `k` firms have auditors, and let one of them not answer. No firm may get two seats, since 3 firms would then have 4 shares, so at most `k - 1` firms verify. With `k = 7` and
+3 accomplices, 3 of those are honest. Privacy requires that their joint view is independent of the payment, and the accomplices can send whatever honest holders of a passing payment would. So every rule either accepts
+the forgery or refuses an honest payment in one firm's outage, unless the proof can be verified without shares.
+
+| network | release 0.2.0 promises | so it must |
+| --- | --- | --- |
+| 7 to 9 firms | correct verdicts against 2 accomplices, and that one auditor stalls nothing | accept both |
+| 10 or more | correct verdicts against 3, and acceptance only with 7 verifying firms; the brief has a submission refused if it reaches too few auditors | refuse both |
+
+Neither known issue breaks a promise. The second also takes faults in 4 firms.

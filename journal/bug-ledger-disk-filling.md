@@ -29,3 +29,8 @@ entries out charges them at every node. An auditor's job posts are limited to 85
 
 **What remains.** A quota above the peak is still large: a client can add 650 GB in the 7 days of the block retention instead of 60 TB, and a ledger node 2.4 TB. No smaller bound holds for a
 member, whose payments are what the disks are for. A restart of a node refills its buckets.
+
+`week_of_flooding_adds_at_most_the_documented_bytes` checks both figures.
+
+**No further fix for a member.** A payment's content is secret, so a member that floods the ledger with valid payments is the same execution as a busy honest one. The brief does not limit one member's part
+of the peak, so a rule that admits the second admits the first. An auditor's or a ledger node's quota could be lower, but any one member keeps the total at that order. No promise bounds the space of blocks.

@@ -14,3 +14,15 @@ The test of a liar allowed 7 recorded findings in 60 s, which contradicts the fi
 
 **Cost.** A liar can add 2 loss records a second to every index, instead of one in 2 minutes, until the firms remove it. A query for holders reads them all.
 It can also withdraw its acknowledgements that often.
+
+## The earlier bound cannot return
+
+In `nine_true_losses_within_a_minute_each_need_a_record`, an honest auditor stores new shares and loses its disk 9 times in 54 s, and `holders` is wrong without any one record. A liar can send exactly these
+reports and keep its disk. Any rule that records the first at once therefore gives the second more than the 7 records that the test allowed.
+
+| option | result |
+| --- | --- |
+| Defer a finding if the auditor has acknowledged nothing since its last loss. | It might pass the old test, whose network is idle. Under load a liar acknowledges a share between any two findings. Not built. |
+| A burst of records, then one in 2 minutes. | Beyond the burst the ledger accepts payments with a lost disk's acknowledgement, and `holders` is wrong. Not built. |
+
+The bound protected the network from a liar's scans, and still holds for those: the test allows exactly 7 repairs.

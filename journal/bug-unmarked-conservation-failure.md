@@ -36,7 +36,7 @@ now deal for the tag check, and the ledger clears the value if all 7 new holders
 
 **Cost.** A move of flows with an evicted holder takes a tag check, and 3 s more if that holder is silent. After a move during an outage of 2 holders, real failures of that currency and date carry the mark too. Moves of an earlier release left no such record.
 
-## Open: three lying firms with the sender's keys
+## Outside the promises: three lying firms with the sender's keys
 
 See `known_issue_member_and_three_lying_firms_fail_no_statement_without_a_mark`. Three liars among 6 participating holders leave 3 honest shares, so the
 view is that of an honest payment with *one* absent holder, and no move takes place. A rule that marks this failure must mark every real failure of a date
@@ -49,3 +49,14 @@ failure says nothing, and it withdraws the promise that an unmarked verdict exis
 the commitment's hash inside the computation.
 
 A sender needs no accomplice for the same effect: it can commit another amount than it pays. In both cases the receiver sees the sender and the amount in its totals before it files.
+
+**Why it stays.** Daily verdicts are promised against 2 lying firms, and the brief keeps a payment auditable with 2 faulty holders. With stored shares of this format no rule does better:
+
+| execution | the member commits | seats 4 to 6 | the receiver states | right verdict |
+| --- | --- | --- | --- | --- |
+| A | `f` | lie, and present `g`, which equals `f` at seats 1 to 3 | `f` | `pass`, or a mark |
+| B | `g` | are honest | `f` | `fail` without a mark |
+
+Seat 7 is absent in both. The 3 honest shares are equal, the commitment and the proof hide the rest, and the liars of A run the honest protocol on `g`. Only an opening of their share hashes tells the two apart.
+In the clear that reconstructs the payment, and holders keep neither the witness nor the salt that a proof about the hash would need. A homomorphic commitment to each flow would do, and is another proof system.
+Letting a receiver's advice clear its failure would name the receiver.

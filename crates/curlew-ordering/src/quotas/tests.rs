@@ -113,6 +113,27 @@ fn proposer_cannot_fill_the_disks() {
 }
 
 #[test]
+fn week_of_flooding_adds_at_most_the_documented_bytes() {
+    let count_bytes = |account| {
+        let (mut quotas, start) = (StorageQuotas::default(), Instant::now());
+        quotas.enter_epoch(NODE_COUNT);
+        let deplete_bucket = |minute: u64| {
+            let now = start + Duration::from_secs(60 * minute);
+            let byte_count = quotas.get_remaining_bytes(account, now);
+            quotas.charge_bytes(account, byte_count as usize, now);
+            byte_count
+        };
+        (0..=7 * 24 * 60).map(deplete_bucket).sum::<u64>()
+    };
+    let client_bytes = NODE_COUNT as u64 * count_bytes(Account::Client(0));
+    assert!(client_bytes < 652_000_000_000, "a client has added {client_bytes} bytes");
+    let forwarded_bytes = (NODE_COUNT as u64 - 1) * count_bytes(Account::Origin(0));
+    // With 2 accomplices, each block needs the votes of only 6 of the 9 honest nodes.
+    let node_bytes = count_bytes(Account::Proposer(0)) * 9 / 6 + forwarded_bytes;
+    assert!(node_bytes < 2_400_000_000_000, "a ledger node has added {node_bytes} bytes");
+}
+
+#[test]
 fn member_sends_half_of_the_peak_for_a_day_or_all_of_it_for_eight_hours() {
     for (payment_rate, view_count) in [(10_000, DAY_SECONDS), (20_000, DAY_SECONDS / 3)] {
         let lengths = Cluster::run_views(view_count, |cluster| {

@@ -2,6 +2,8 @@
 
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::PostBody;
+use curlew_messages::maintenance::reaudit::ReauditPost;
 use curlew_rules::MemberId;
 
 use super::*;
@@ -62,6 +64,28 @@ fn payment_whose_holders_are_all_down_stays_pending() {
     wait_until_finished(&mut simulation);
     let expected = evaluate_plaintext(&simulation, PAYMENT_COUNT, rule_version);
     assert_eq!(simulation.list_reaudit_verdicts(rule_version), expected);
+}
+
+#[test]
+fn payment_that_three_liars_deny_while_its_other_holders_are_down_is_counted_as_stranded() {
+    let config = Config { auditor_counts: vec![2; 10], ..Config::new(2, 10) };
+    let mut simulation = start_with_new_policy(config);
+    simulation.run_for(50_000);
+    let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|row| row.0));
+    crash_auditors(&mut simulation, &holders[..4]);
+    simulation.set_post_filter(move |post| {
+        match &mut post.body {
+            _ if !holders[4..].contains(&post.auditor) => {}
+            PostBody::Reaudit(ReauditPost::Claim(claim)) => claim.positions = Default::default(),
+            PostBody::Census(held) => *held = Default::default(),
+            _ => {}
+        }
+        true
+    });
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    request_reaudit(&mut simulation, rule_version, 1..2).unwrap();
+    wait_until_finished(&mut simulation);
+    assert_eq!(simulation.get_status().reaudits[0].stranded_count, 1);
 }
 
 /// Asserts that repairs, a checkpoint and a re-audit finish with the broken `links` and `lost` disks,

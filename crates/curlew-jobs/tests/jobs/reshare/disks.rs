@@ -355,6 +355,19 @@ fn liar_gets_few_repairs_started_and_one_campaign_of_each_kind() {
 }
 
 #[test]
+fn nine_true_losses_within_a_minute_each_need_a_record() {
+    let mut network = Network::start(6, 5);
+    let simulation = &mut network.simulation;
+    for loss_count in 1..=9 {
+        add_payments(simulation);
+        assert!(!simulation.get_vault(AUDITOR).list_all_rows().is_empty());
+        restart_auditor(simulation, DiskState::Empty, 4000);
+        assert_index_matches_vaults(simulation, &[]);
+        assert_eq!(count_losses(simulation), loss_count);
+    }
+}
+
+#[test]
 fn repeated_loss_is_recorded_as_soon_as_the_first() {
     let mut network = Network::start(6, 5);
     let simulation = &mut network.simulation;
