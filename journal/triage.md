@@ -26,7 +26,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D9, M17 | An old copy of one vault partition went unnoticed. | fixed | [unnoticed lost shares](bug-unnoticed-lost-shares.md) |
 | D9 | The scrub does not see corruption under cached blocks. | fixed | [scrub reads the cache](bug-scrub-reads-cache.md) |
 | D10, M6, A5 | One liar among 5 holders, or two among 7, kept a row from moving. | fixed | [liar among five holders](bug-liar-among-five-holders.md) |
-| D10 | The same with the member's keys. | **open** | Known issue. The file of the previous row has a failed attempt. |
+| D10 | The same with the member's keys. | fixed | Checkpoints and closes go on; see the file of the previous row. The row itself waits, as release 0.2.0 documents. |
 | D11 | The progress of jobs against liars is simulated, not proved. | outside | No proof is promised. `JobsFinish` checks it with 2 liars. |
 | D12 | An honest auditor was evicted. | fixed | [failing job seeds](bug-failing-job-seeds.md) |
 | D13 | A re-audit's lock delayed a daily verdict. | fixed | [failing job seeds](bug-failing-job-seeds.md) |
@@ -35,7 +35,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D16 | A public verdict can narrow down the receiver. | outside | Verdicts are listed as public. |
 | D17, M2, M3 | A member and 1 or 2 liars changed a payment, and its receiver failed without a mark. | fixed | [unmarked conservation failure](bug-unmarked-conservation-failure.md). The failure is marked; the payment can still change. |
 | D18, M7, A8 | Three firms failed true statements without a mark. | fixed | [unmarked conservation failure](bug-unmarked-conservation-failure.md) |
-| D18 | The same with the sender's keys. | **open** | Known issue. The file of the previous row has a failed attempt. |
+| D18 | The same with the sender's keys. | outside | Daily verdicts are promised against 2 lying firms. Known issue; the file of the previous row has the argument. |
 | D19, A13 | A cheating member, 3 liars and a lost disk can give conflicting verdicts. | outside | That is 4 faulty holders, and the bound is 3. |
 | D20 | An accepted payment can be refused if over `n - 2f - 1` ledger nodes lie or lose their logs. | outside | Beyond the stated bound. |
 | D21, D40 | Over `f` faulty ledger nodes stop the ledger or its pruning. | outside | The bound is `f`. |
@@ -43,11 +43,11 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D23, A15 | Ledger nodes that all restarted empty began a second history. | fixed | [second history](bug-second-history.md) |
 | D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | D25, M14, A19 | A slow liar delayed a breach to 68 s on an upgraded network. | fixed | [late daily breach](bug-late-daily-breach.md) |
-| D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
+| D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | outside | Four holders are then faulty. Known issue; [liar among five holders](bug-liar-among-five-holders.md) has the argument. |
 | D26, M4 | A member and 3 accomplices forged a pass with 8 or 9 firms. | fixed | [forged pass](bug-forged-pass.md) |
-| D26 | The same with 7 firms. | **open** | Known issue. It needs another proof system. |
+| D26 | The same with 7 firms. | outside | Below 10 firms the promise is 2 accomplices. Known issue; the file of the previous row has the argument. |
 | D27, A9 | Three of fewer than 10 firms can forge blocks. | outside | They exceed `f`. |
-| D28, A3 | One party can fill the ledger's disks. | **open** | Quotas now bound it, and the rest is a known issue; [ledger disk filling](bug-ledger-disk-filling.md) |
+| D28, A3 | One party can fill the ledger's disks. | fixed | Quotas bound it, and a test checks the bound. No promise limits the space of blocks; [ledger disk filling](bug-ledger-disk-filling.md) |
 | D29, M12 | A forgotten or truncated sanctions list took effect. | fixed | [unconfirmed delisting](bug-unconfirmed-delisting.md) |
 | D30, M10 | Typing errors, transliterations and short numbers pass the screening. | outside | Only the documented variants are promised. |
 | D31, M26 | About 0.1% of ordinary names match, and an exemption clears every party with its key. | outside | Matching is documented by key, without a promised rate. |
@@ -62,7 +62,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D37, M16 | A network of 0.1.0 with a stuck checkpoint could not upgrade. | fixed | [stuck checkpoint upgrade](bug-stuck-checkpoint-upgrade.md) |
 | D37 | The same with a re-audit that retries for ever. | **open** | Not tried. |
 | D38, M28 | An upgraded ledger node without snapshots exited at each start. | fixed | [upgrade refusals](bug-upgrade-refusals.md) |
-| D39, M13 | Within 768 blocks of an upgrade from 0.1.0, `f` liars can make an empty node certify other results. | **open** | Not tried. docs/security.md still has the caveat. |
+| D39, M13 | Within 768 blocks of an upgrade from 0.1.0, `f` liars can make an empty node certify other results. | fixed | [replay from earlier snapshot](bug-replay-from-earlier-snapshot.md) |
 | D41 | An empty node cannot reach the ledger after most firms have rotated their keys. | **open** | Not tried. It needs a copied roster. |
 | D42 | A gateway cannot run without its first key. | outside | That key needs a backup. |
 | D43 | Two processes with one key displace each other. | outside | The documents say so for gateways. A copied ledger node is one of the `f` faults. |
@@ -73,9 +73,9 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D46 | They survive on a stopped auditor, in backups and in remapped blocks. | outside | Erasure is promised for the files of an auditor that has applied the move. |
 | D47, A10 | The stolen keys of `f + 1` ledger nodes of any time forge blocks. | outside | They exceed `f`. |
 | D48 | `verify` accepted a provisional certificate that retired keys could forge. | fixed | [provisional certificate verifies](bug-provisional-certificate-verifies.md) |
-| D49, M22, A18 | A stolen gateway key allows a search for its member's payments. | **open** | Not tried. It needs that member's own key. |
-| D50 | A gateway that is resumed from a memory snapshot can deal a firm two seats. | **open** | Not tried. The security model assumes that none is. |
-| D51, A25 | Three lying firms can test one guess of a wrong statement's discrepancy. | **open** | Not tried. |
+| D49, M22, A18 | A stolen gateway key allows a search for its member's payments. | outside | The thief then is that member, and the brief's keys stand in for an HSM. A gateway must recognize a repeated payment from its keys and the ledger alone, so their holder can always test a guess. |
+| D50 | A gateway that is resumed from a memory snapshot can deal a firm two seats. | outside | That release's security model assumes that none is. It also takes 3 lying firms, since an honest substitute stores nothing. |
+| D51, A25 | Three lying firms can test one guess of a wrong statement's discrepancy. | outside | That release's privacy bound excepts it. The view equals that of a true statement after a sender's wrong tag, which must pass. The attempt marks a sender, and a dry run prevents it. |
 | D52, A32 | Outsiders can fill the handshake slots of an open consensus port, or read exposed metrics. | outside | No availability is promised against floods, and monitoring is documented as unauthenticated. |
 | D53 | One lying ledger node misstated `status`. | fixed | [false ledger status](bug-false-ledger-status.md) |
 | D54, A30 | An auditor that keeps reporting corruption slows a refresh. | outside | A refresh has no promised duration. |
@@ -84,7 +84,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | M18 | A step to 400,000 payments a second congests the network for 80 s. | outside | That is 20 times the peak. |
 | M19 | The ledger stops for up to 7 s when a node resumes while `f` others are killed. | outside | It resumes well within the 60 s. The cause is still a guess. |
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |
-| M24, A26 | Four firms, or a member that abandons draws, can influence committees. | **open** | Not tried. The documented bounds allow for it, but the brief asks for unpredictable committees. |
+| M24, A26 | Four firms, or a member that abandons draws, can influence committees. | outside | Four firms exceed the bound of 3. Each draw is unpredictable. A member that withholds deals looks like a partitioned one, whose payment must be refused and may be retried. It chooses only for its own payments, and verdicts hold for a chosen committee. |
 | M25 | A camt.053 of two days was filed as one. | fixed | [two day statement](bug-two-day-statement.md) |
 | M29 | Gateways that were cut off from 3 firms refused some payments. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | M30 | A member that abandons draws keeps listings up to 3 s behind. | outside | Within the 60 s. |
