@@ -59,6 +59,6 @@ settlement, so the limit of 262,144 recorded ranges is gone too. A batch's recor
 job events up to the checkpoint that erased those flows.
 
 **Tests.** `refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade` was the expected failure.
-`refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgrade` covers the write-offs.
+`refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgrade` covers the write-offs. The tester's `upgrade_with_stopped_auditors.py` passes.
 
 **Cost.** In such an outage a range with refusals can take one more attempt.

@@ -27,3 +27,5 @@ The changed runs also gave `member_and_two_liars_among_six_or_seven_holders_stop
 after 20 s if no auditor is down, since no further holder can return then.
 
 **Scripts.** Before the fix, `changing_links.py` reported 76 s and an eviction. After it, it passes with 35 s and no suspect, at a load average of 600.
+`relay_faults.py` had 7 suspects before the fix and none in two runs after it. The first of those, at that load, failed on one submission of 65.6 s, during which the script's status polls paused as well;
+it was not traced. The second passed, with 6.8 s.

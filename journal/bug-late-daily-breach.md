@@ -24,8 +24,8 @@ In the first variant the copies shared the committee's own connections, and stal
 **Test.** `breach_shows_within_sixty_seconds_despite_outliers_on_all_links`. Its seed 0 also passed with the tunnels alone, only because the run
 changed, so it now has four seeds. Without tunnels they take 61 to 90 s.
 
-**Cost.** After such a wait, messages of up to 256 KiB cross three links instead of one for the rest of that computation. One liar can cause that.
-Longer messages have no copy, and stalls of all of a node's links at once are not bypassed.
+**Cost.** After such a wait, messages cross three links instead of one for the rest of that computation. One liar can cause that.
+Stalls of all of a node's links at once are not bypassed.
 
 ## Seed 41085
 
@@ -48,5 +48,14 @@ With outliers of 3 s a computation still takes about 20 s or more. A breach just
 | they use auditors and ledger nodes alike (chosen) | 44 to 65 s | 2 of 40 |
 | the same, with copies from the second round on | 40 to 64 s | 2 of 40 |
 
-With the four computations of seed 41085 it exceeds 60 s; see
-`known_issue_breach_shows_within_sixty_seconds_after_four_computations_with_long_outliers`. That needs a computation with fewer rounds, which was not attempted.
+A later attempt shortened the computation. The comparisons open only uniform values until their last step, so they now run beside the checks of the totals, and only that step waits.
+The [order of checkpoints](bug-second-closing-date-shows-breach-late.md) also removed one of the four computations of seed 41085.
+
+| case, with outliers of 3 s | comparisons after the checks | beside them |
+| --- | --- | --- |
+| a breach just after the start of a checkpoint | 49 to 66 s, 4 seeds | 37 to 52 s, 8 seeds |
+| a member also crashes in that checkpoint | 60 to 86 s; 10 of 10 seeds fail | 55 to 64 s; 3 of 10 fail |
+
+The cost is that an attempt that fails its checks has already spent CPU on comparisons. The second case remains; see
+`known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers`. Extending a failed checkpoint's range would remove one computation there, but none if the crash is in the
+second checkpoint, so it was not built.

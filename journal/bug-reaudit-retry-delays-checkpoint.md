@@ -6,6 +6,6 @@
 
 **Fix.** The repair preempts retries too, until the re-audit has been preempted for 2 minutes without ending a job.
 
-**Test.** `repair_for_a_checkpoint_preempts_the_retry_of_a_reaudit`. The seed has changed its meaning since.
+**Test.** `repair_for_a_checkpoint_preempts_the_retry_of_a_reaudit` failed without the fix. The seed has changed its meaning since.
 
 **Cost.** Beside a stuck checkpoint, a slow job on the same range can wait 2 minutes. One added field in the ledger's state.

@@ -36,3 +36,17 @@ no test of their own.
 ## Cost
 
 A block changes at most about 6,400 batches of one transaction, or 1,900 full ones of 7 holders.
+
+## Steps and posts
+
+The largest plan of a checkpoint and its skipped positions could together exceed a result, by calculation. The event that starts a step is now left out if the result would exceed 11 MiB, so
+that job times out and repeats, and no node stops. `step_that_exceeds_the_result_limit_is_not_announced` tests that function alone; no known workload reaches it.
+
+| post | bound within an entry of 257 KiB |
+| --- | --- |
+| a claim or a census | 1.25 bits for each of at most 1.6 million positions |
+| a checkpoint's vote; a re-audit's vote or summary | a byte for each subject; about 1.5 bytes for each of at most 131,072 positions |
+| the disputes of a resharing | They grew with the square of the auditors. The author now sends at most 4,096. |
+| the stored rows and tag results | The only auditor of a firm could get most rows of a job that was sized for 1,000 auditors. A job now has at most 90,000 rows for each auditor of the smallest firm. |
+
+The last bound assumes that a firm's seats spread over its auditors. With hundreds of auditors, and nearly all of one firm down, a post that lists most rows twice can still be too long. That was not run.

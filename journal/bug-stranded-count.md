@@ -22,3 +22,5 @@ positions, and has only a unit test of its use.
 
 **Cost.** One new kind of entry, of up to 33 KB from each ledger node for each job with skipped positions. Such a re-audit ends a few blocks later, and only once `f + 1`
 archivers have caught up, which takes long directly after an upgrade from 0.1.0. Its jobs pause while 256 of them wait for that.
+
+**Script.** It passes, also with `--empty-disks`.

@@ -37,3 +37,9 @@ The fixture `stalled` now upgrades, so `ledger_with_work_in_or_after_its_last_sn
 
 About 1,200 lines of frozen rules, and two added fields in the ledger's state. If a payment has no holder at all, the operators must omit the refused positions from the write-off themselves.
 No fixture has a range that a repair splits, or a lying auditor. A mistake there would refuse the upgrade, since every stored result is compared.
+
+## Re-audits that retry
+
+A model tried this on processes of 0.1.0, with 7 firms and one auditor down, so that a re-audit requested repairs for ever. The upgrade refused that ledger as not idle. With all auditors stopped, the jobs get
+no claims and request no repair, which is a state that the upgrade carries over: it succeeded, and the re-audit gave its 20 verdicts. Each was run once. The runbook has that step now.
+No code changed, and no test covers it.

@@ -60,7 +60,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D35 | A date closed before an earlier one. | fixed | [close before earlier date](bug-close-before-earlier-date.md) |
 | D36, M31 | One member's many currencies delay a date's totals. | outside | The limit of 224 owed statements is documented. |
 | D37, M16 | A network of 0.1.0 with a stuck checkpoint could not upgrade. | fixed | [stuck checkpoint upgrade](bug-stuck-checkpoint-upgrade.md) |
-| D37 | The same with a re-audit that retries for ever. | **open** | Not tried. |
+| D37 | The same with a re-audit that retries for ever. | outside | An upgrade needs an idle ledger, and stopping the auditors first makes it idle; [stuck checkpoint upgrade](bug-stuck-checkpoint-upgrade.md#re-audits-that-retry) |
 | D38, M28 | An upgraded ledger node without snapshots exited at each start. | fixed | [upgrade refusals](bug-upgrade-refusals.md) |
 | D39, M13 | Within 768 blocks of an upgrade from 0.1.0, `f` liars can make an empty node certify other results. | fixed | [replay from earlier snapshot](bug-replay-from-earlier-snapshot.md) |
 | D41 | An empty node cannot reach the ledger after most firms have rotated their keys. | **open** | Not tried. It needs a copied roster. |
@@ -148,9 +148,9 @@ No row counts as having no fix: each such argument holds only for the present pr
 | review d | A late `policy set`, `schedule set`, `auditor move` or key rotation restored an earlier value. | fixed | [superseded approvals](bug-superseded-approvals.md) |
 | review d | A repeated `refresh` started a second one. | fixed | [undecided motions](bug-undecided-motions.md) |
 | review e | A result's size, and the lists of annotations and records, were checked only after finalization. | fixed | [result size](bug-result-size.md) |
-| review e | One step of a job has no check of its result's size. | **open** | No workload that exceeds it is known. |
+| review e | One step of a job has no check of its result's size. | fixed | [result size](bug-result-size.md#steps-and-posts) |
 | review e | A request for an endorsement can exceed its decoder's limit. | outside | The original votes then stay in the segment. |
-| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | **open** | No such entry is known. Reports fit, and a checkpoint's vote has one byte for each subject. The other posts were not traced. |
+| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | **open** | Every post is traced and two got a bound. One case remains, by calculation only; [result size](bug-result-size.md#steps-and-posts) |
 | review e | A command logs no failed send or undecodable reply. | outside | It repeats the request, so only the diagnosis suffers. |
 | review panic | A placement has receivers in fewer than 7 firms. | refuted | From reading: a job ends when the roster changes ([result size](bug-result-size.md)). |
 | review panic | The roster refuses a block's combined changes. | refuted | From reading: they are validated together ([result size](bug-result-size.md)). |

@@ -6,7 +6,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | --- | --- | --- |
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
-| ledger | Totals stayed unfixed for over 40 s through 4 restarts of all ledger nodes. On an idle ledger `blocked_by` took 90 s instead of 30, since confirmed time [runs slowly](bug-day-close-timeout.md). | one run each, on a loaded machine |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
 | jobs | In `daily/two-lying-firms` with 12 firms of one auditor, the day was still open after 60 s with the liars, which the scenario allows. | 2 runs at a load average above 150 |

@@ -28,7 +28,7 @@ use crate::vault::{Row, Vault};
 
 /// A fragment delays the answers behind it on the same connection by at most its own length.
 const MAX_FRAGMENT_BYTES: usize = 256 << 10;
-/// The first delay before a post is repeated; it then doubles.
+/// The first delay before a post is repeated; it then doubles, up to a limit.
 pub(crate) const MIN_REPOST_INTERVAL_MS: u64 = 2000;
 
 /// An event of a job with its block's height and beacon.

@@ -14,6 +14,8 @@ pub(crate) const MAX_REPORTED_BYTES: usize = 2 << 20;
 pub(crate) const MAX_EXPIRED_BYTES: usize = 1 << 20;
 /// No job starts or takes a step in a result of this size, which leaves 10 MiB for the last step.
 pub(crate) const MAX_BYTES_BEFORE_STEP: usize = 2 << 20;
+/// No step of a job is announced beyond this size. The rest is for the events that follow it.
+pub(crate) const MAX_BYTES_AFTER_STEP: usize = 11 << 20;
 /// For the claims in a resharing's plan, the only part of a step that has a set of positions of each
 /// auditor's choice.
 const MAX_PARTIAL_CLAIM_BYTES: usize = 8 << 20;

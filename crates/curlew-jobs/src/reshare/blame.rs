@@ -13,6 +13,9 @@ use super::assignment::Dealers;
 use super::check::{OldEntries, OldEntry, list_old_points};
 use crate::cubic::{Fit, list_outliers};
 
+/// The most disputes in a post, where they then take up to 16 KiB. The ledger reads fewer.
+const MAX_DISPUTE_COUNT: usize = 4096;
+
 #[derive(Default)]
 pub(super) struct Evidence {
     accused: BTreeSet<AuditorId>,
@@ -146,7 +149,7 @@ impl Evidence {
         }
         Blame {
             accused: self.accused.into_iter().collect(),
-            disputes: self.disputes.into_iter().collect(),
+            disputes: self.disputes.into_iter().take(MAX_DISPUTE_COUNT).collect(),
             suspected: self.suspected.into_iter().collect(),
             ambiguous: self.ambiguous.into_iter().collect(),
         }

@@ -15,7 +15,7 @@ use super::jobs::{Access, Jobs};
 use super::round::count_firms;
 use crate::Instant;
 use crate::governance::RuleVersions;
-use crate::result_budget::MAX_BYTES_BEFORE_STEP;
+use crate::result_budget::{MAX_BYTES_AFTER_STEP, MAX_BYTES_BEFORE_STEP};
 
 /// A batch that is unsettled for this long no longer holds up the positions after it.
 const STUCK_BATCH_AGE_MS: u64 = 30_000;
@@ -106,6 +106,15 @@ impl Context<'_> {
         self.events.push(event);
     }
 
+    /// Emits the `event` that starts a step of a job, unless no node could decode the result with it. The step
+    /// then gets no post and times out, and the job is repeated.
+    pub(super) fn announce_step(&mut self, event: MaintenanceEvent) {
+        let byte_count = self.result_bytes + codec::compute_length(&(&self.events, &event));
+        if !self.network.has_revised_rules() || byte_count <= MAX_BYTES_AFTER_STEP {
+            self.emit(event);
+        }
+    }
+
     /// Whether the next start or step of a job must wait for a later block.
     pub(crate) fn is_result_full(&self) -> bool {
         self.network.has_revised_rules()
@@ -122,5 +131,32 @@ impl Context<'_> {
     pub(crate) fn end_job(&mut self, job: JobId) {
         self.jobs.end(job);
         self.emit(MaintenanceEvent::JobEnded(job));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::roster::RosterChange;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[test]
+    fn step_that_exceeds_the_result_limit_is_not_announced() {
+        let genesis = serde_json::from_str(include_str!("../../../../fixtures/0.1.0/genesis.json"));
+        let network = Network::new(genesis.unwrap()).unwrap();
+        let revised = network
+            .apply_changes(&[RosterChange::StartRevisedRules { first_position: 1 }])
+            .unwrap();
+        let mut state = Ledger::new(network.into()).state;
+        let result_bytes = MAX_BYTES_AFTER_STEP - 1000;
+        let main_path = MainPath { result_bytes, ..state.describe_main_path(&revised) };
+        let [short, long] =
+            [100, 10_000].map(|end| MaintenanceEvent::WrittenOff((1..end).collect()));
+        let events = state.maintenance.run_step(&main_path, |_, context| {
+            context.announce_step(long);
+            context.announce_step(short.clone());
+        });
+        assert_eq!(events, [short]);
     }
 }

@@ -129,7 +129,9 @@ impl Maintenance {
     }
 
     pub(crate) fn has_pending_deadline(&self) -> bool {
-        !self.jobs.is_empty() || self.services.days.list_closing_dates().next().is_some()
+        !self.jobs.is_empty()
+            || self.services.write_offs.is_repeating_census()
+            || self.services.days.list_closing_dates().next().is_some()
     }
 
     /// Records the `counter` in the report that `auditor` made at the block of `height`.

@@ -12,6 +12,7 @@ mod forged_flows;
 mod forged_totals;
 mod harness;
 mod liars;
+mod lost_posts;
 mod lost_votes;
 mod members;
 mod moved_inputs;

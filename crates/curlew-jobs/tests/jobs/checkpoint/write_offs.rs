@@ -12,7 +12,8 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::{
-    Blockage, Departure, DiskFinding, DiskReport, LostTransaction, Motion, PostBody,
+    Blockage, Departure, DiskFinding, DiskReport, LostTransaction, MaintenanceEvent, Motion,
+    PostBody, TOTALS_START,
 };
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use curlew_sim::{DiskState, Fault};
@@ -20,7 +21,7 @@ use curlew_store::vault::{Change, Vault};
 
 use super::harness::*;
 use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};
-use crate::support::{assert_motion_changes_nothing, crash_auditors, decide_motion};
+use crate::support::{assert_motion_changes_nothing, crash_auditors, decide_motion, erase_disks};
 
 const PAYMENT_COUNT: usize = 60;
 const USD: Currency = Currency(*b"USD");
@@ -396,4 +397,25 @@ fn refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgr
     harness.wait_until(|it| {
         it.simulation.get_status().campaigns.iter().all(|campaign| campaign.end_time_ms.is_some())
     });
+}
+
+#[test]
+fn census_follows_the_previous_one_within_thirteen_seconds_on_an_idle_ledger() {
+    let mut harness = Harness::start(create_config(0, 10));
+    let positions = harness.pay([(GROUP, 1, 1)]);
+    harness.run_for(300);
+    let holders = list_holders(&harness, positions[0]);
+    erase_disks(&mut harness.simulation, &holders[..5]);
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    let count_censuses = |harness: &Harness| {
+        let events = harness.simulation.list_maintenance_events();
+        events.filter(|it| matches!(it, MaintenanceEvent::Census(_, start) if start.range.start >= TOTALS_START)).count()
+    };
+    harness.wait_until(|it| count_censuses(it) > 1);
+    for census_count in 2..8 {
+        assert!(
+            harness.run_until(13_000, |it| count_censuses(it) > census_count),
+            "census_count is {census_count}"
+        );
+    }
 }

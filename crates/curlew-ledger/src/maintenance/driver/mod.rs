@@ -116,7 +116,7 @@ impl<P: JobProtocol> JobDriver<P> {
         let roster_version = P::USES_ROSTER.then(|| context.network.roster_id().version);
         let header = JobHeader { roster_version, ..JobHeader::new(job, context.now) };
         self.0.insert(job, (header, attempt));
-        context.emit(event);
+        context.announce_step(event);
     }
 
     pub(super) fn apply_post(
@@ -150,7 +150,7 @@ impl<P: JobProtocol> JobDriver<P> {
                 None => {}
                 Some(Transition::Step(event)) => {
                     job.step_start_ms = context.now.time_ms;
-                    context.emit(event);
+                    context.announce_step(event);
                 }
                 Some(Transition::End(outcome)) => {
                     record_outcome(context, job, attempt, outcome);

@@ -18,7 +18,7 @@ use super::window::Window;
 use crate::maintenance::Context;
 
 /// The most positions in one job. A claim of all of them still fits in an entry.
-const MAX_PIECE_LENGTH: u64 = 3 << 19;
+pub(super) const MAX_PIECE_LENGTH: u64 = 3 << 19;
 /// A campaign takes on no new range while this many tasks wait for a retry.
 const MAX_RETRY_COUNT: usize = 1024;
 /// Each failed job moves its campaign back by this much in the queue of starved campaigns.

@@ -10,6 +10,9 @@ use crate::maintenance::driver::{Pace, SizeController};
 /// The number of records that one auditor receives in a job of the full size. It bounds the job's
 /// memory and amortizes its messages, of which every pair of auditors exchanges two.
 const FULL_JOB_ROW_COUNT: u64 = 10_240;
+/// The most rows of a job for each auditor of the smallest firm, which can have a seat for all of them. With half
+/// as many again, the three sets in such an auditor's post still fit in an entry.
+const MAX_RECEIVED_ROW_COUNT: u64 = 60_000;
 /// The window is counted in these fractions of such a job.
 const UNITS_PER_JOB: u64 = 4;
 /// While one job waits for the ledger, the other computes. Below this, jobs get smaller, not fewer.
@@ -49,7 +52,18 @@ impl Window {
         let member_count = network.member_count() as u64;
         let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
         let row_count = FULL_JOB_ROW_COUNT * self.get_job_unit_count() / UNITS_PER_JOB;
-        row_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor
+        let count_auditors = |firm| {
+            network.auditors().filter(|&id| network.get_firm(id) == Some(firm)).count() as u64
+        };
+        let firm_sizes = network.firms().map(count_auditors).filter(|&count| count > 0);
+        let max_row_count = match firm_sizes.min() {
+            Some(auditor_count) if network.has_revised_rules() => {
+                auditor_count * MAX_RECEIVED_ROW_COUNT
+            }
+            _ => u64::MAX,
+        };
+        (row_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor)
+            .min(max_row_count)
     }
 
     /// Records a job whose rounds took two thirds of the auditors `majority_ms` in all. Unlike the
@@ -71,7 +85,20 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use curlew_messages::codec;
+    use curlew_messages::entry::MAX_ENTRY_BYTES;
+    use curlew_messages::maintenance::PositionSet;
+
+    use super::super::campaign::MAX_PIECE_LENGTH;
     use super::*;
+
+    #[test]
+    fn three_sets_of_all_received_rows_leave_space_in_an_entry() {
+        let row_count = MAX_RECEIVED_ROW_COUNT * 3 / 2;
+        let positions =
+            PositionSet::from_iter((0..row_count).map(|it| it * MAX_PIECE_LENGTH / row_count));
+        assert!(3 * codec::compute_length(&positions) + (40 << 10) < MAX_ENTRY_BYTES);
+    }
 
     #[test]
     fn slow_jobs_become_fewer_before_they_become_smaller() {

@@ -42,6 +42,12 @@ impl WriteOffs {
         }
     }
 
+    /// Whether a further census is scheduled. Its delay is in confirmed time, which runs slowly if idle blocks
+    /// alternate with the short ones of jobs.
+    pub(super) fn is_repeating_census(&self) -> bool {
+        self.census_due_ms > 0
+    }
+
     /// Repeats the census while a checkpoint lacks rows or a transaction lacks its verdict.
     pub(super) fn advance(
         &mut self,
