@@ -17,7 +17,7 @@ use crate::{Gateway, GatewayError, Session};
 
 /// With this many batches that lack their records, the gateway applies no further block.
 const MAX_UNINDEXED_BATCH_COUNT: usize = 1024;
-/// The most blocks whose entries are requested at once.
+/// The most blocks whose entries are requested from one ledger node at once.
 const MAX_REQUESTED_BLOCK_COUNT: usize = 16;
 /// After this long, the next ledger node is asked. A late reply still counts.
 const REQUEST_TIMEOUT_MS: u64 = 600;
@@ -25,16 +25,17 @@ const REQUEST_TIMEOUT_MS: u64 = 600;
 #[derive(Default)]
 pub(super) struct RecordFetcher {
     pub connected_firms: BTreeSet<FirmId>,
-    /// Selects the ledger node that is asked.
+    /// Selects the ledger node that is asked first.
     pub source_index: usize,
-    /// When the entries of each block were requested.
-    request_times_ms: BTreeMap<u64, u64>,
+    /// By height, the ledger node and the time of each unanswered request.
+    requests: BTreeMap<u64, (FirmId, u64)>,
     /// By batch, the verified records that wait for those of an earlier batch.
     received: BTreeMap<u64, Vec<TransactionRecord>>,
 }
 
 impl RecordFetcher {
-    /// Requests the entries of those `batches` that were ordered below `end_height`.
+    /// Requests the entries of those `batches` that were ordered below `end_height`. The blocks that exceed
+    /// one ledger node's window go to the next, so no slow one sets the pace.
     pub(super) fn send_requests(
         &mut self,
         now_ms: u64,
@@ -42,27 +43,36 @@ impl RecordFetcher {
         end_height: u64,
         outbox: &mut Outbox,
     ) {
-        let first_height = batches.front().map_or(u64::MAX, |first| first.height);
-        self.request_times_ms.retain(|&height, _| height >= first_height);
-        if self.request_times_ms.values().any(|&sent_ms| now_ms >= sent_ms + REQUEST_TIMEOUT_MS) {
-            self.source_index += 1;
-            self.request_times_ms.clear();
+        let Self { connected_firms, source_index, requests, received } = self;
+        let missing = batches.iter().filter(|it| !received.contains_key(&it.batch.first_position));
+        let missing = Vec::from_iter(missing);
+        requests.retain(|height, _| missing.binary_search_by_key(height, |it| it.height).is_ok());
+        while let Some(&(late_firm, _)) =
+            requests.values().find(|&&(_, sent_ms)| now_ms >= sent_ms + REQUEST_TIMEOUT_MS)
+        {
+            *source_index = connected_firms.range(..=late_firm).count();
+            requests.retain(|_, &mut (firm, _)| firm != late_firm);
         }
-        let index = self.source_index.checked_rem(self.connected_firms.len());
-        let Some(&source) = index.and_then(|it| self.connected_firms.iter().nth(it)) else {
-            return;
-        };
-        let blocks =
-            batches.iter().take_while(|it| it.height < end_height).chunk_by(|it| it.height);
-        for (height, batches) in blocks.into_iter().take(MAX_REQUESTED_BLOCK_COUNT) {
-            if self.request_times_ms.contains_key(&height) {
+        let Some(first_index) = source_index.checked_rem(connected_firms.len()) else { return };
+        // More than a third of the nodes include one that is not faulty.
+        let max_source_count = connected_firms.len() / 3 + 1;
+        let sources = connected_firms.iter().cycle().skip(first_index).take(max_source_count);
+        for block in missing.chunk_by(|first, second| first.height == second.height) {
+            let height = block[0].height;
+            if requests.contains_key(&height) {
                 continue;
             }
-            self.request_times_ms.insert(height, now_ms);
-            let missing =
-                batches.filter(|it| !self.received.contains_key(&it.batch.first_position));
-            let index_lists =
-                missing.map(|it| it.batch.parts.iter().map(|part| part.entry_index).collect_vec());
+            let has_capacity = |&&firm: &&FirmId| {
+                requests.values().filter(|it| it.0 == firm).count() < MAX_REQUESTED_BLOCK_COUNT
+            };
+            let Some(&source) = sources.clone().find(has_capacity).filter(|_| height < end_height)
+            else {
+                return;
+            };
+            requests.insert(height, (source, now_ms));
+            let index_lists = block
+                .iter()
+                .map(|it| it.batch.parts.iter().map(|part| part.entry_index).collect_vec());
             let join_lists = |first: Vec<_>, second: Vec<_>| match first.len() + second.len() {
                 ..=MAX_REQUESTED_ENTRY_COUNT => Ok([first, second].concat()),
                 _ => Err((first, second)),

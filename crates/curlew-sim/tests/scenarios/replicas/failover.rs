@@ -162,8 +162,7 @@ fn replica_without_a_quorum_of_ledger_nodes_is_ready_only_if_no_other_has_one() 
 }
 
 #[test]
-#[should_panic(expected = "the takeover exceeds 3 s with delay_ms = 550")]
-fn known_issue_slow_ledger_node_delays_no_takeover_at_a_short_block_interval() {
+fn slow_ledger_node_delays_no_takeover_at_a_short_block_interval() {
     for delay_ms in [0, 550] {
         let config = Config { block_interval_ms: 10, max_link_delay_ms: 1, ..Config::new(0, 7) };
         let mut simulation = start_replicas_with(Config { replica_count: 3, ..config });
