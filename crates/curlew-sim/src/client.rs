@@ -45,6 +45,8 @@ pub(crate) struct Client {
     pub requests: BTreeMap<(NodeId, RequestId), (RequestHandle, Purpose)>,
     /// The responses that a test has yet to read.
     pub responses: BTreeMap<RequestHandle, Result<Response, Rejection>>,
+    /// By process, how many waits for a payment it has ended early.
+    pub interruption_counts: BTreeMap<NodeId, usize>,
     preferred_replica: Option<NodeId>,
     pub history: Vec<Record>,
     /// The statements of the dates that have ended.

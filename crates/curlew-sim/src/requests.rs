@@ -68,6 +68,11 @@ impl Simulation {
         }
     }
 
+    /// Returns how many waits for a payment the process `gateway` has ended before their result.
+    pub fn count_interruptions(&self, gateway: NodeId) -> usize {
+        self.client.interruption_counts.get(&gateway).copied().unwrap_or_default()
+    }
+
     pub(crate) fn start_request(
         &mut self,
         gateway: NodeId,
@@ -130,6 +135,7 @@ impl Simulation {
                 }
             }
             ClientOutput::Interrupted(id_tags) => {
+                *self.client.interruption_counts.entry(gateway).or_default() += id_tags.len();
                 for id_tag in id_tags {
                     if let Some((index, _)) = self.client.find_stream(gateway, id_tag) {
                         self.client.payments[index].is_due = true;

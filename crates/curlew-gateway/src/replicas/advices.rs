@@ -36,6 +36,8 @@ pub enum Presentation {
     Restored,
     /// The log's disk does not respond.
     Unavailable,
+    /// Like [`Self::Unknown`], from a process that was added since and so has lost no mark.
+    Uninvolved,
 }
 
 /// What a log holds for a granted position.
@@ -204,7 +206,8 @@ impl Grants {
 /// gave none could complete a majority.
 pub(super) fn count_grants(grants: &[Presentation], replica_count: usize) -> Option<Presentation> {
     use Presentation::{
-        Contested, First, Repeated, Restored, Retried, Unavailable, Unconfirmed, Unknown,
+        Contested, First, Repeated, Restored, Retried, Unavailable, Unconfirmed, Uninvolved,
+        Unknown,
     };
 
     let count = |expected| grants.iter().filter(|&&it| it == expected).count();
@@ -216,8 +219,13 @@ pub(super) fn count_grants(grants: &[Presentation], replica_count: usize) -> Opt
     let keyless_count = if is_confirmed { count(Restored) } else { 0 };
     let granted_count = count(First) + own_count + keyless_count;
     let is_eligible = own_count > 0 || count(Repeated) + count(Restored) == 0;
+    // Exactly half of the earlier processes suffice only if none is absent, or both halves could answer.
+    let excludes_other_majority =
+        2 * granted_count + usize::from(absent_count == 0) > replica_count - count(Uninvolved);
     if is_eligible && granted_count > replica_count / 2 {
         Some(if own_count > 0 { Retried } else { First })
+    } else if is_confirmed && excludes_other_majority {
+        Some(Retried)
     } else if is_eligible && granted_count + absent_count > replica_count / 2 {
         None
     } else if count(Repeated) > 0
@@ -293,6 +301,9 @@ impl Gateway {
             {
                 Ok(Reply::Advice(AdviceResult { presentation: Presentation::Unknown, ..result }))
             }
+            _ if self.ownership.is_first_start && presentation == Presentation::Unknown => {
+                Ok(Reply::Advice(AdviceResult { presentation: Presentation::Uninvolved, ..result }))
+            }
             _ => Ok(Reply::Advice(result)),
         };
         self.send_to_replica(coordinator, ReplicaMessage::Reply { round, result });
@@ -350,6 +361,23 @@ mod tests {
             (&[Unconfirmed, Repeated], None),
         ] {
             assert_eq!(count_grants(grants, 3), expected, "{grants:?}");
+        }
+    }
+
+    #[test]
+    fn retry_needs_only_the_marks_that_leave_no_majority_for_another_request() {
+        for (grants, replica_count, expected) in [
+            (&[Retried, Uninvolved, Uninvolved][..], 3, Some(Retried)),
+            (&[Retried, Uninvolved], 3, None),
+            (&[Retried, Unknown], 2, Some(Retried)),
+            (&[Retried], 2, None),
+            (&[Unconfirmed, Uninvolved, Uninvolved], 3, Some(Unknown)),
+            (&[First, Uninvolved, Uninvolved], 3, Some(Unknown)),
+            // Two of three earlier processes may have accepted another request.
+            (&[Retried, Unknown, Unknown], 3, Some(Unknown)),
+            (&[Retried, Uninvolved, Uninvolved], 5, None),
+        ] {
+            assert_eq!(count_grants(grants, replica_count), expected, "{grants:?}");
         }
     }
 

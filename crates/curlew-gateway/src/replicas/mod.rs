@@ -31,9 +31,10 @@ pub use self::message::ReplicaFrame;
 use self::message::{Denial, Progress, ReplicaMessage};
 use self::owner::{Reservations, Subscriptions};
 use self::records::RecordFetcher;
-use crate::{ClientOutput, Gateway, GatewayError};
+use crate::{ClientOutput, Gateway, GatewayError, Session};
 
-/// A process that reaches no other replica is isolated once its claim has had no block for this long.
+/// A process that reaches no other replica is isolated once its claim has had neither a block nor the
+/// heights of a quorum of ledger nodes for this long.
 const ISOLATION_TIMEOUT_MS: u64 = 600;
 
 /// Which of its member's processes a gateway is.
@@ -68,6 +69,8 @@ pub(crate) struct Replicas {
     /// This process's height at the last tick.
     tick_height: u64,
     barrier: ReadBarrier,
+    /// When the latest query of `barrier` completed.
+    recency_ms: u64,
     coordinator: Coordinator,
     forwarded: ForwardedPayments,
     reservations: Reservations,
@@ -92,6 +95,7 @@ impl Replicas {
             record_fetcher,
             tick_height: 0,
             barrier: ReadBarrier::default(),
+            recency_ms: 0,
             coordinator: Coordinator::default(),
             forwarded: ForwardedPayments::default(),
             reservations: Reservations::default(),
@@ -272,6 +276,14 @@ impl Gateway {
         }
         let previous_height = std::mem::replace(&mut self.replicas.tick_height, height);
         self.request_records(now_ms, previous_height + 1);
+        // The replies distinguish a ledger stall from an isolation.
+        if self.is_replicated()
+            && self.ownership.claim_start_ms.is_some()
+            && self.session != Session::Opening
+            && self.replicas.failover.list_heartbeats().next().is_none()
+        {
+            self.replicas.barrier.request_query();
+        }
         let connectivity = self.check_connectivity(now_ms);
         if std::mem::replace(&mut self.replicas.connectivity, connectivity).is_ok()
             && connectivity.is_err()
@@ -297,6 +309,7 @@ impl Gateway {
         loop {
             let height = self.height();
             if self.replicas.barrier.advance(now_ms, height, &mut self.follower, &mut self.outbox) {
+                self.replicas.recency_ms = now_ms;
                 self.retry_requests(now_ms);
             }
             let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };
@@ -362,9 +375,11 @@ impl Gateway {
 
     fn check_connectivity(&self, now_ms: u64) -> Result<(), &'static str> {
         let failover = &self.replicas.failover;
-        let is_claim_unanswered = self.ownership.claim_start_ms.is_some_and(|start_ms| {
-            now_ms >= start_ms.max(self.follower.get_block_time()) + ISOLATION_TIMEOUT_MS
-        });
+        let contact_ms = self.follower.get_block_time().max(self.replicas.recency_ms);
+        let is_claim_unanswered = self
+            .ownership
+            .claim_start_ms
+            .is_some_and(|start_ms| now_ms >= start_ms.max(contact_ms) + ISOLATION_TIMEOUT_MS);
         let sessions = self.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
         let mut owners = sessions.map(ReplicaId::from_session);
         let is_cut_off = |owner| {

@@ -188,3 +188,17 @@ fn slow_ledger_node_delays_no_takeover_at_a_short_block_interval() {
         assert!(is_timely, "the takeover exceeds 3 s with delay_ms = {delay_ms}");
     }
 }
+
+#[test]
+fn last_process_ends_its_waits_in_an_isolation_and_not_in_a_ledger_stall() {
+    let mut simulation = start_replicas();
+    simulation.begin_fault(Fault::LedgerStall);
+    let record = create_payment(&simulation, GATEWAY, "a");
+    submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
+    simulation.begin_fault(Fault::Crash(REPLICAS[1..].into(), DiskState::Current));
+    simulation.run_for(5000);
+    assert_eq!(simulation.count_interruptions(GATEWAY), 0);
+    simulation.begin_fault(Fault::Isolation(vec![GATEWAY]));
+    simulation.run_for(1000);
+    assert_eq!(simulation.count_interruptions(GATEWAY), 1);
+}

@@ -1,0 +1,17 @@
+# The retry of an accepted advice got no receipt after a resize (V3)
+
+**Found by** a model tester of the core, as a lead. On processes, after a change from 1 to 3 replicas, the retry got `advice-log-incomplete` at all three, although the first still had its confirmed mark.
+
+**Cause.** A retry needed marks on a majority of the present processes, and a new process answered like one that had lost its log.
+
+**Fix.** The ledger's session numbers show that a process is the first ever with its index. It has then lost no mark, and is left out of the count. A confirmed mark gives
+the receipt if the remaining processes leave no majority for another request. That also covers one lost log of two.
+
+Letting every confirmed mark decide was rejected. A mark can be that of a request whose response was lost. After two logs were restored without it, another request can accept the advice
+on those two while the third process is down. If both lose their logs again, the three logs equal those after an ordinary acceptance and a loss, and a receipt would be the second.
+So when logs that can form a majority are lost, or belong to processes that have run before, the answer stays `advice-log-incomplete` until `restore-advices`.
+
+**Tests.** `retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored` and `retry_needs_only_the_marks_that_leave_no_majority_for_another_request`.
+The first was seen to fail without the fix. On processes, all three now give the receipt; another key still gets `advice-replayed`, and another advice `advice-log-incomplete`.
+
+**Cost.** One further variant in the messages between replicas.
