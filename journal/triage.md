@@ -63,7 +63,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D37 | The same with a re-audit that retries for ever. | outside | An upgrade needs an idle ledger, and stopping the auditors first makes it idle; [stuck checkpoint upgrade](bug-stuck-checkpoint-upgrade.md#re-audits-that-retry) |
 | D38, M28 | An upgraded ledger node without snapshots exited at each start. | fixed | [upgrade refusals](bug-upgrade-refusals.md) |
 | D39, M13 | Within 768 blocks of an upgrade from 0.1.0, `f` liars can make an empty node certify other results. | fixed | [replay from earlier snapshot](bug-replay-from-earlier-snapshot.md) |
-| D41 | An empty node cannot reach the ledger after most firms have rotated their keys. | **open** | Not tried. It needs a copied roster. |
+| D41 | An empty node cannot reach the ledger after most firms have rotated their keys. | outside | One running ledger node with its first key suffices. Otherwise it needs the documented copy of the roster; [empty node after key rotations](empty-node-after-key-rotations.md) |
 | D42 | A gateway cannot run without its first key. | outside | That key needs a backup. |
 | D43 | Two processes with one key displace each other. | outside | The documents say so for gateways. A copied ledger node is one of the `f` faults. |
 | D44 | A node exits on a full disk or an I/O error. | outside | That is promised, with the file's name ([ledger error names no file](bug-ledger-error-names-no-file.md)). |
@@ -86,10 +86,11 @@ No row counts as having no fix: each such argument holds only for the present pr
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |
 | M24, A26 | Four firms, or a member that abandons draws, can influence committees. | outside | Four firms exceed the bound of 3. Each draw is unpredictable. A member that withholds deals looks like a partitioned one, whose payment must be refused and may be retried. It chooses only for its own payments, and verdicts hold for a chosen committee. |
 | M25 | A camt.053 of two days was filed as one. | fixed | [two day statement](bug-two-day-statement.md) |
-| M29 | Gateways that were cut off from 3 firms refused some payments. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
+| M29 | Gateways that were cut off from 3 firms refused some payments. | fixed | [partitioned gateway refuses](bug-partitioned-gateway-refuses.md) |
 | M30 | A member that abandons draws keeps listings up to 3 s behind. | outside | Within the 60 s. |
 | M32, A29 | Restarts, or over a third of the members, get honest auditors suspended. | outside | They return by themselves, as promised. |
-| M33, A28 | A takeover took 3.1 s on a loaded machine, and a slow ledger node can delay it. | **open** | The slow node is a known issue; [confirmed remainders](confirmed-remainders.md). The loaded machine was not run again. |
+| M33 | A slow ledger node delayed a takeover. | fixed | [slow record source](bug-slow-record-source.md) |
+| M33, A28 | A takeover took 3.1 s on a loaded machine. | **open** | Not run again. |
 | M34 | Followers took the height of a replaying ledger node for the latest. | fixed | [stale operator view](bug-stale-operator-view.md) |
 | M35 | After a power cut, one client got no response for 15 s. | **open** | Not run again; it needs virtual machines. |
 | M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | **open** | Not run again; it needs that emulator. |

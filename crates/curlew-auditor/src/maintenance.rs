@@ -149,9 +149,7 @@ impl Auditor {
         match event {
             TunnelEvent::Opened(peer) => self.maintenance.set_tunnel(peer, true),
             TunnelEvent::Closed(peer) => self.maintenance.set_tunnel(peer, false),
-            TunnelEvent::Frame(peer, frame) => {
-                self.handle_frame(now_ms, NodeId::Auditor(peer), &frame)
-            }
+            TunnelEvent::Frame(peer, frame) => self.handle_frame(now_ms, peer, &frame),
         }
     }
 

@@ -51,6 +51,7 @@ use curlew_indexer::{IndexWriter, SessionId};
 use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
+use curlew_messages::relay::TunnelEvent;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 
@@ -247,9 +248,7 @@ impl Gateway {
             NodeId::Auditor(auditor) if is_connected => {
                 self.totals.send_request(auditor, &mut self.outbox);
                 self.connected_auditors.insert(auditor);
-                self.own_batches
-                    .values()
-                    .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
+                self.resend_deals(auditor);
             }
             NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
             _ => {
@@ -258,6 +257,17 @@ impl Gateway {
                 }
             }
         }
+    }
+
+    /// Handles an `event` of the tunnels that carry deals to the auditors without a connection.
+    pub fn handle_tunnel_event(&mut self, event: TunnelEvent) {
+        if let TunnelEvent::Opened(auditor) = event {
+            self.resend_deals(auditor);
+        }
+    }
+
+    fn resend_deals(&mut self, auditor: AuditorId) {
+        self.own_batches.values().for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
     }
 
     /// Handles a message from an authenticated peer. An unexpected one is dropped.

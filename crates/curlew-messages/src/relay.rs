@@ -1,9 +1,9 @@
-//! What two auditors send each other through a third node, the *relay*.
+//! What an auditor exchanges with another auditor or a gateway through a third node, the *relay*.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::AuditorId;
+use crate::{AuditorId, NodeId};
 
 /// A packet on one of its two hops.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -11,7 +11,7 @@ pub struct Envelope<'a> {
     /// Whether the relay sends it.
     pub is_forwarded: bool,
     /// The recipient on the first hop, and the unverified sender on the second.
-    pub peer: AuditorId,
+    pub peer: NodeId,
     /// The content.
     #[serde(borrow)]
     pub packet: Packet<'a>,
@@ -44,6 +44,6 @@ pub enum TunnelEvent {
     Opened(AuditorId),
     /// The tunnel to this auditor has ended, and its unacknowledged frames may be lost, except those of jobs.
     Closed(AuditorId),
-    /// This auditor sent a frame.
-    Frame(AuditorId, Bytes),
+    /// This auditor sent a frame, or this gateway a deal.
+    Frame(NodeId, Bytes),
 }

@@ -83,7 +83,9 @@ pub(crate) fn send_frames(endpoint: &Endpoint<NodeId>, frames: Vec<(NodeId, Byte
 /// Forwards `frame` if `sender` asks this node to relay it, and returns whether it does.
 pub(crate) fn relay_frame(endpoint: &Endpoint<NodeId>, sender: NodeId, frame: &[u8]) -> bool {
     let Some((recipient, frame)) = curlew_relay::forward_frame(sender, frame) else { return false };
-    let _ = endpoint.send_with_queue_limit(recipient, frame, MAX_RELAY_QUEUE_BYTES);
+    // The packets of members leave half of the limit to those of auditors.
+    let divisor = if sender.as_replica().is_some() { 2 } else { 1 };
+    let _ = endpoint.send_with_queue_limit(recipient, frame, MAX_RELAY_QUEUE_BYTES / divisor);
     true
 }
 

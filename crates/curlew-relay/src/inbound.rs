@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use curlew_messages::codec;
-use curlew_messages::message::{MAX_CONTROL_FRAME_BYTES, Outbox};
+use curlew_messages::message::Outbox;
 use curlew_messages::relay::Packet;
 use curlew_transport::TunnelSession;
 
@@ -44,17 +44,22 @@ impl InboundTunnel {
         self.session.is_established()
     }
 
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.partial_frame.len()
+    }
+
     /// Returns the frames that `ciphertext` completes.
     pub(crate) fn decrypt_frames(
         &mut self,
         now_ms: u64,
         ciphertext: &[u8],
+        max_frame_bytes: usize,
     ) -> io::Result<Vec<Bytes>> {
         let mut frames = Vec::new();
         for message in self.session.decrypt_messages(ciphertext)? {
             let Chunk { is_last, bytes } = codec::decode(&message).map_err(io::Error::other)?;
-            if self.partial_frame.len() + bytes.len() > MAX_CONTROL_FRAME_BYTES {
-                let problem = format!("a frame exceeds {MAX_CONTROL_FRAME_BYTES} bytes");
+            if self.partial_frame.len() + bytes.len() > max_frame_bytes {
+                let problem = format!("a frame exceeds {max_frame_bytes} bytes");
                 return Err(io::Error::other(problem));
             }
             self.partial_frame.extend_from_slice(&bytes);

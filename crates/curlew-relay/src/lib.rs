@@ -6,6 +6,8 @@
 //!
 //! A tunnel carries the frames of its opener only. The [`Router`] sits between an auditor's state machine
 //! and its transport, performs no I/O and reads no clock.
+//!
+//! A gateway has a router too. Its tunnels carry only deals, and its relays are auditors.
 
 mod inbound;
 mod outbound;
@@ -18,6 +20,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::relay::{Envelope, Packet};
+use curlew_messages::shards::MAX_REPLICA_COUNT;
 use curlew_messages::{AuditorId, NodeId, codec};
 pub use router::Router;
 use serde::{Deserialize, Serialize};
@@ -42,16 +45,30 @@ struct Chunk {
 /// Returns the recipient and the frame to send it, if `frame` asks this node to relay a packet. The
 /// result must not displace the node's own frames from a queue.
 pub fn forward_frame(sender: NodeId, frame: &[u8]) -> Option<(NodeId, Bytes)> {
-    let NodeId::Auditor(peer) = sender else { return None };
     let envelope = decode_envelope(frame).filter(|it| !it.is_forwarded)?;
-    let forwarded = Message::Relay(Envelope { is_forwarded: true, peer, ..envelope });
-    Some((NodeId::Auditor(envelope.peer), forwarded.to_frame()))
+    let forwarded = Message::Relay(Envelope { is_forwarded: true, peer: sender, ..envelope });
+    may_share_tunnel(sender, envelope.peer).then(|| (envelope.peer, forwarded.to_frame()))
+}
+
+/// Whether one of the two nodes is an auditor, and the other an auditor or a gateway process.
+fn may_share_tunnel(first: NodeId, second: NodeId) -> bool {
+    let ((NodeId::Auditor(_), other) | (other, NodeId::Auditor(_))) = (first, second) else {
+        return false;
+    };
+    matches!(other, NodeId::Auditor(_))
+        || other.as_replica().is_some_and(|(_, replica)| usize::from(replica.0) < MAX_REPLICA_COUNT)
+}
+
+/// Whether a tunnel from `sender` carries `frame`. A relay can name another process of the same member, so
+/// a gateway's tunnel carries nothing that has a reply.
+fn may_carry_frame(sender: NodeId, frame: &[u8]) -> bool {
+    sender.as_replica().is_none() || matches!(codec::decode(frame), Ok(Message::Deal(_)))
 }
 
 /// Returns the envelope in `frame`. It reads only the first byte of any other message.
 fn decode_envelope(frame: &[u8]) -> Option<Envelope<'_>> {
     static VARIANT_TAG: LazyLock<u8> =
-        LazyLock::new(|| encode_packet(AuditorId(0), Packet::Probe)[0]);
+        LazyLock::new(|| encode_packet(NodeId::Auditor(AuditorId(0)), Packet::Probe)[0]);
     if frame.first() != Some(&VARIANT_TAG) || frame.len() > MAX_ENVELOPE_BYTES {
         return None;
     }
@@ -59,14 +76,14 @@ fn decode_envelope(frame: &[u8]) -> Option<Envelope<'_>> {
     Some(envelope)
 }
 
-fn encode_packet(peer: AuditorId, packet: Packet<'_>) -> Bytes {
+fn encode_packet(peer: NodeId, packet: Packet<'_>) -> Bytes {
     Message::Relay(Envelope { is_forwarded: false, peer, packet }).to_frame()
 }
 
 /// The other end of a tunnel, and its relay.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Path {
-    peer: AuditorId,
+    peer: NodeId,
     relay: NodeId,
 }
 

@@ -81,18 +81,18 @@ impl Retransmitter {
         }
     }
 
-    /// Sends the due acknowledgements of `auditor` on its connection to `peer`.
+    /// Sends the due acknowledgements of `sender` on its connection to `peer`.
     pub(crate) fn send_acknowledgements(
         &mut self,
         now_ms: u64,
-        [auditor, peer]: [AuditorId; 2],
+        (sender, peer): (NodeId, AuditorId),
         outbox: &mut Outbox,
     ) {
         if self.acknowledgement_due_ms.take_if(|due_ms| now_ms >= *due_ms).is_some() {
             for ids in std::mem::take(&mut self.received).chunks(MAX_ACKNOWLEDGED_COUNT) {
                 let ids = codec::encode(ids);
                 let packet = Packet::Acknowledgement(&ids);
-                let envelope = Envelope { is_forwarded: true, peer: auditor, packet };
+                let envelope = Envelope { is_forwarded: true, peer: sender, packet };
                 outbox.send_frame(NodeId::Auditor(peer), Message::Relay(envelope).to_frame());
             }
         }

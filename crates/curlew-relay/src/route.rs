@@ -69,7 +69,7 @@ impl Route {
     /// Drops the tunnel and starts a new search. The queue goes to the connection, which may exist.
     pub(crate) fn restart_search(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let Some(OutboundTunnel { path: Path { peer, relay }, .. }) = self.tunnel else { return };
-        self.queue.drain(..).for_each(|frame| outbox.send_frame(NodeId::Auditor(peer), frame));
+        self.queue.drain(..).for_each(|frame| outbox.send_frame(peer, frame));
         let duplication_end_ms = self.duplication_end_ms;
         *self = Self { failed_relay: Some(relay), duplication_end_ms, ..Self::new(now_ms) };
     }
@@ -79,11 +79,11 @@ impl Route {
         self.tunnel.is_none() && self.probed_relays.contains(&relay)
     }
 
-    /// Sends a probe from `auditor` to `peer` through a pseudorandom one of `relays`.
+    /// Sends a probe from `sender` to `peer` through a pseudorandom one of `relays`.
     pub(crate) fn send_probe(
         &mut self,
         now_ms: u64,
-        [auditor, peer]: [AuditorId; 2],
+        (sender, peer): (NodeId, AuditorId),
         relays: impl Iterator<Item = NodeId>,
         outbox: &mut Outbox,
     ) {
@@ -92,7 +92,8 @@ impl Route {
         // The probes for all peers share their wake-ups.
         let interval_ms = if is_fast { MIN_PROBE_INTERVAL_MS } else { MAX_PROBE_INTERVAL_MS };
         self.probe_due_ms = (now_ms + 1).next_multiple_of(interval_ms);
-        let uses_ledger = self.probe_count.is_multiple_of(LEDGER_PROBE_PERIOD);
+        let uses_ledger =
+            sender.as_replica().is_none() && self.probe_count.is_multiple_of(LEDGER_PROBE_PERIOD);
         // Duplicates spread over all relays, so that few of them stall together.
         let is_duplicating = now_ms < self.duplication_end_ms;
         let mut candidates = Vec::from_iter(relays.filter(|&relay| {
@@ -103,12 +104,12 @@ impl Route {
         if candidates.iter().any(|relay| !self.probed_relays.contains(relay)) {
             candidates.retain(|relay| !self.probed_relays.contains(relay));
         }
-        let [low, high, ..] = codec::hash("relay/probe", &(auditor, peer, now_ms)).0;
+        let [low, high, ..] = codec::hash("relay/probe", &(sender, peer, now_ms)).0;
         let index = usize::from(u16::from_le_bytes([low, high])).checked_rem(candidates.len());
         if let Some(relay) = index.map(|index| candidates[index]) {
             self.probed_relays.truncate(FAST_PROBE_COUNT - 1);
             self.probed_relays.push_front(relay);
-            Path { peer, relay }.send_packet(Packet::Probe, outbox);
+            Path { peer: NodeId::Auditor(peer), relay }.send_packet(Packet::Probe, outbox);
         }
     }
 
@@ -127,7 +128,7 @@ impl Route {
     pub(crate) fn flush_queue(&mut self, now_ms: u64, is_connected: bool, outbox: &mut Outbox) {
         let Some(tunnel) = &mut self.tunnel else { return };
         if is_connected && tunnel.is_drained() {
-            let peer = NodeId::Auditor(tunnel.path.peer);
+            let peer = tunnel.path.peer;
             self.queue.drain(..).for_each(|frame| outbox.send_frame(peer, frame));
             (self.queued_bytes, self.is_relaying) = (0, false);
         }

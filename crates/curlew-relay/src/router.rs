@@ -6,25 +6,25 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_messages::message::Outbox;
+use curlew_messages::message::{MAX_CONTROL_FRAME_BYTES, Outbox};
 use curlew_messages::relay::{Envelope, Packet, TunnelEvent};
 use curlew_messages::{AuditorId, Network, NodeId};
-use curlew_transport::TunnelFactory;
+use curlew_transport::{MAX_FRAME_BYTES, TunnelFactory};
 use tracing::debug;
 
 use crate::inbound::InboundTunnel;
 use crate::outbound::OutboundTunnel;
 use crate::retransmission::{Retransmitter, decode_fragment_id};
 use crate::route::{Route, has_queue_space};
-use crate::{MAX_ENVELOPE_BYTES, Path, decode_envelope};
+use crate::{MAX_ENVELOPE_BYTES, Path, decode_envelope, may_carry_frame, may_share_tunnel};
 
 /// How long a call of [`Router::start_duplication`] lasts.
 const DUPLICATION_PERIOD_MS: u64 = 10_000;
 
-/// The tunnels of one auditor.
+/// The tunnels of one auditor or gateway process.
 pub struct Router {
     network: Arc<Network>,
-    auditor: AuditorId,
+    own_node: NodeId,
     factory: TunnelFactory,
     /// The auditors and ledger nodes that have a connection.
     connected: BTreeSet<NodeId>,
@@ -37,18 +37,17 @@ pub struct Router {
     outbox: Outbox,
 }
 
-fn get_current_key(network: &Network, auditor: AuditorId) -> Option<PublicKey> {
-    let node = NodeId::Auditor(auditor);
+fn get_current_key(network: &Network, node: NodeId) -> Option<PublicKey> {
     network.get_public_key(node).filter(|_| network.is_current(node))
 }
 
 impl Router {
-    /// Creates the router of `auditor`, without connections, at time 0.
-    pub fn new(network: Arc<Network>, auditor: AuditorId, keystore: Arc<dyn Keystore>) -> Self {
+    /// Creates the router of `node`, without connections, at time 0.
+    pub fn new(network: Arc<Network>, node: NodeId, keystore: Arc<dyn Keystore>) -> Self {
         let mut router = Self {
             factory: TunnelFactory::new(keystore, network.id(), MAX_ENVELOPE_BYTES),
             network,
-            auditor,
+            own_node: node,
             connected: BTreeSet::new(),
             routes: BTreeMap::new(),
             inbound: BTreeMap::new(),
@@ -69,7 +68,7 @@ impl Router {
         let previous = std::mem::replace(&mut self.network, network.clone());
         let is_changed = |peer| get_current_key(&previous, peer) != get_current_key(network, peer);
         self.inbound.retain(|path, _| !is_changed(path.peer));
-        for peer in previous.auditors().filter(|&peer| is_changed(peer)) {
+        for peer in previous.auditors().filter(|&peer| is_changed(NodeId::Auditor(peer))) {
             self.close_tunnel(
                 now_ms,
                 peer,
@@ -98,9 +97,12 @@ impl Router {
             }
         } else if self.connected.remove(&node) {
             self.inbound.retain(|path, _| path.relay != node);
-            let paths = self.routes.values().filter_map(|route| Some(route.tunnel.as_ref()?.path));
-            for path in Vec::from_iter(paths.filter(|path| path.relay == node)) {
-                self.close_tunnel(now_ms, path.peer, &io::ErrorKind::NotConnected.into());
+            let relays = self
+                .routes
+                .iter()
+                .filter_map(|(&peer, route)| Some((peer, route.tunnel.as_ref()?.path.relay)));
+            for (peer, _) in Vec::from_iter(relays.filter(|&(_, relay)| relay == node)) {
+                self.close_tunnel(now_ms, peer, &io::ErrorKind::NotConnected.into());
             }
             if let NodeId::Auditor(peer) = node {
                 self.add_route(now_ms, peer);
@@ -117,7 +119,9 @@ impl Router {
         let Some(Envelope { is_forwarded: true, peer, packet }) = decode_envelope(frame) else {
             return false;
         };
-        let is_valid = self.connected.contains(&relay) && peer != self.auditor;
+        let is_valid = self.connected.contains(&relay)
+            && peer != self.own_node
+            && may_share_tunnel(peer, self.own_node);
         if let Some(peer_key) = get_current_key(&self.network, peer).filter(|_| is_valid) {
             self.handle_packet(now_ms, Path { peer, relay }, peer_key, packet);
         }
@@ -141,7 +145,8 @@ impl Router {
     /// it is the fragment of a job and some path returns in time.
     pub fn send_frame(&mut self, now_ms: u64, recipient: NodeId, frame: Bytes) {
         let is_retained = self.retain_fragment(now_ms, recipient, &frame);
-        let (NodeId::Auditor(peer), false) = (recipient, self.is_direct(recipient)) else {
+        let is_direct = self.is_direct(recipient) || !may_carry_frame(self.own_node, &frame);
+        let (NodeId::Auditor(peer), false) = (recipient, is_direct) else {
             return self.outbox.send_frame(recipient, frame);
         };
         let get_total_bytes = || self.routes.values().map(|route| route.queued_bytes).sum();
@@ -200,7 +205,7 @@ impl Router {
                 failures.extend(tunnel.handle_timeout(now_ms, outbox).err().map(|it| (peer, it)));
             } else if now_ms >= route.poll_timeout() {
                 let relays = connected.iter().filter(|it| !(is_connected && avoided.contains(it)));
-                route.send_probe(now_ms, [self.auditor, peer], relays.copied(), outbox);
+                route.send_probe(now_ms, (self.own_node, peer), relays.copied(), outbox);
             }
             true
         });
@@ -228,7 +233,7 @@ impl Router {
         let mut retransmitters = std::mem::take(&mut self.retransmitters);
         retransmitters.retain(|&peer, retransmitter| {
             let is_connected = self.connected.contains(&NodeId::Auditor(peer));
-            retransmitter.send_acknowledgements(now_ms, [self.auditor, peer], &mut self.outbox);
+            retransmitter.send_acknowledgements(now_ms, (self.own_node, peer), &mut self.outbox);
             if retransmitter.poll_connection_stall(now_ms) && is_connected {
                 self.start_duplication(now_ms, peer);
             }
@@ -248,44 +253,56 @@ impl Router {
 
     /// Starts the search for a relay. [`Self::poll_frames`] ends it if `peer` needs none.
     fn add_route(&mut self, now_ms: u64, peer: AuditorId) {
-        if peer != self.auditor && self.network.is_current(NodeId::Auditor(peer)) {
+        if NodeId::Auditor(peer) != self.own_node && self.network.is_current(NodeId::Auditor(peer))
+        {
             self.routes.entry(peer).or_insert_with(|| Route::new(now_ms));
         }
     }
 
     fn handle_packet(&mut self, now_ms: u64, path: Path, peer_key: PublicKey, packet: Packet<'_>) {
-        match packet {
-            Packet::Probe => path.send_packet(Packet::ProbeReply, &mut self.outbox),
-            Packet::ProbeReply => {
-                if self.routes.get(&path.peer).is_some_and(|it| it.awaits_probe_reply(path.relay)) {
-                    self.open_tunnel(now_ms, path, peer_key);
-                }
+        match (packet, path.peer) {
+            // No tunnel leads to a gateway.
+            (Packet::Open(..), _) if self.own_node.as_replica().is_some() => {}
+            (Packet::Probe, _) => path.send_packet(Packet::ProbeReply, &mut self.outbox),
+            (Packet::ProbeReply, NodeId::Auditor(peer))
+                if self.routes.get(&peer).is_some_and(|it| it.awaits_probe_reply(path.relay)) =>
+            {
+                self.open_tunnel(now_ms, peer, path, peer_key);
             }
-            Packet::Open(id, ciphertext) => {
+            (Packet::Open(id, ciphertext), _) => {
                 let session = self.factory.accept(peer_key);
                 self.inbound.insert(path, InboundTunnel::new(now_ms, id, session));
                 self.handle_data(now_ms, path, peer_key, id, ciphertext);
             }
-            Packet::Data(id, ciphertext) => {
+            (Packet::Data(id, ciphertext), _) => {
                 self.handle_data(now_ms, path, peer_key, id, ciphertext)
             }
-            Packet::Reply(id, ciphertext) => self.handle_reply(now_ms, path, id, Ok(ciphertext)),
-            Packet::Acknowledgement(ids) => {
-                if path.relay == NodeId::Auditor(path.peer)
-                    && let Some(retransmitter) = self.retransmitters.get_mut(&path.peer)
+            (Packet::Reply(id, ciphertext), NodeId::Auditor(peer)) => {
+                self.handle_reply(now_ms, peer, path, id, Ok(ciphertext))
+            }
+            (Packet::Acknowledgement(ids), NodeId::Auditor(peer)) => {
+                if path.relay == path.peer
+                    && let Some(retransmitter) = self.retransmitters.get_mut(&peer)
                 {
                     retransmitter.handle_acknowledgement(now_ms, ids);
                 }
             }
-            Packet::Reset(id) => {
-                self.handle_reply(now_ms, path, id, Err(io::ErrorKind::ConnectionReset.into()));
+            (Packet::Reset(id), NodeId::Auditor(peer)) => {
+                self.handle_reply(
+                    now_ms,
+                    peer,
+                    path,
+                    id,
+                    Err(io::ErrorKind::ConnectionReset.into()),
+                );
             }
+            _ => {}
         }
     }
 
-    /// Opens a tunnel on `path` if its peer needs one and has none.
-    fn open_tunnel(&mut self, now_ms: u64, path: Path, peer_key: PublicKey) {
-        if let Some(route) = self.routes.get_mut(&path.peer).filter(|it| it.tunnel.is_none()) {
+    /// Opens a tunnel on `path` if its `peer` needs one and has none.
+    fn open_tunnel(&mut self, now_ms: u64, peer: AuditorId, path: Path, peer_key: PublicKey) {
+        if let Some(route) = self.routes.get_mut(&peer).filter(|it| it.tunnel.is_none()) {
             self.opened_count += 1;
             let (id, session) = (self.opened_count, self.factory.connect(peer_key));
             route.tunnel = Some(OutboundTunnel::open(now_ms, id, path, session, &mut self.outbox));
@@ -300,6 +317,19 @@ impl Router {
         }
     }
 
+    /// Returns the limit on the next frame on `path`. All tunnels of a member share theirs.
+    fn get_max_frame_bytes(&self, path: Path) -> usize {
+        let member @ NodeId::Gateway(_) = path.peer.to_identity() else {
+            return MAX_CONTROL_FRAME_BYTES;
+        };
+        let others = self
+            .inbound
+            .iter()
+            .filter(|&(&other, _)| other != path && other.peer.to_identity() == member);
+        MAX_FRAME_BYTES
+            .saturating_sub(others.map(|(_, tunnel)| tunnel.count_buffered_bytes()).sum())
+    }
+
     fn handle_data(
         &mut self,
         now_ms: u64,
@@ -308,41 +338,51 @@ impl Router {
         id: u64,
         ciphertext: &[u8],
     ) {
+        let max_frame_bytes = self.get_max_frame_bytes(path);
         let Some(tunnel) = self.inbound.get_mut(&path).filter(|tunnel| tunnel.id == id) else {
             return path.send_packet(Packet::Reset(id), &mut self.outbox);
         };
         let was_established = tunnel.is_established();
-        let Ok(frames) = tunnel.decrypt_frames(now_ms, ciphertext) else {
+        let Ok(frames) = tunnel.decrypt_frames(now_ms, ciphertext, max_frame_bytes) else {
             self.inbound.remove(&path);
             return path.send_packet(Packet::Reset(id), &mut self.outbox);
         };
-        self.events.extend(frames.into_iter().map(|frame| TunnelEvent::Frame(path.peer, frame)));
+        let frames = frames.into_iter().filter(|frame| may_carry_frame(path.peer, frame));
+        self.events.extend(frames.map(|frame| TunnelEvent::Frame(path.peer, frame)));
         // Only an authenticated tunnel displaces the peer's earlier ones, and selects the way back.
         if !was_established && tunnel.is_established() {
             let start_ms = tunnel.start_ms;
             self.inbound.retain(|&other, tunnel| {
                 other.peer != path.peer || other == path || tunnel.start_ms > start_ms
             });
-            match self.routes.get_mut(&path.peer).and_then(|route| route.tunnel.as_mut()) {
+            let NodeId::Auditor(peer) = path.peer else { return };
+            match self.routes.get_mut(&peer).and_then(|route| route.tunnel.as_mut()) {
                 // A peer that has restarted answers with a reset.
                 Some(tunnel) => tunnel.send_heartbeat(now_ms, &mut self.outbox),
-                None => self.open_tunnel(now_ms, path, peer_key),
+                None => self.open_tunnel(now_ms, peer, path, peer_key),
             }
         }
     }
 
-    fn handle_reply(&mut self, now_ms: u64, path: Path, id: u64, ciphertext: io::Result<&[u8]>) {
-        let tunnel = self.routes.get_mut(&path.peer).and_then(|route| route.tunnel.as_mut());
+    fn handle_reply(
+        &mut self,
+        now_ms: u64,
+        peer: AuditorId,
+        path: Path,
+        id: u64,
+        ciphertext: io::Result<&[u8]>,
+    ) {
+        let tunnel = self.routes.get_mut(&peer).and_then(|route| route.tunnel.as_mut());
         let Some(tunnel) = tunnel.filter(|it| it.path == path && it.id == id) else { return };
         let was_established = tunnel.is_established();
         match ciphertext.and_then(|it| tunnel.handle_reply(now_ms, it, &mut self.outbox)) {
             Ok(()) if !was_established && tunnel.is_established() => {
-                self.events.push(TunnelEvent::Opened(path.peer));
+                self.events.push(TunnelEvent::Opened(peer));
             }
             Ok(()) => {
-                self.retransmitters.entry(path.peer).and_modify(|it| it.remove_delivered(tunnel));
+                self.retransmitters.entry(peer).and_modify(|it| it.remove_delivered(tunnel));
             }
-            Err(error) => self.close_tunnel(now_ms, path.peer, &error),
+            Err(error) => self.close_tunnel(now_ms, peer, &error),
         }
     }
 }

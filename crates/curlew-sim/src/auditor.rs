@@ -186,7 +186,7 @@ impl Simulation {
             planted_bug: self.config.planted_bug,
         });
         node.job_runner = Some(JobRunner::new(network.clone(), id, keystore.clone(), vault, seed));
-        node.router = Some(Router::new(network.clone(), id, keystore.clone()));
+        node.router = Some(Router::new(network.clone(), NodeId::Auditor(id), keystore.clone()));
         let machine = Auditor::new(network.clone(), id, keystore, records);
         let machine = node.machine.insert(machine.expect("the auditor encoded its records"));
         if !self.config.has_bug(PlantedBug::UncheckedDisks) {

@@ -21,11 +21,13 @@ use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::message::EvidenceRequest;
 use curlew_messages::{NodeId, codec};
+use curlew_relay::Router;
 use curlew_rules::{MemberId, Outcome};
 use futures::FutureExt;
 use rand::Rng;
 
 use crate::ledger_host::SimulatedHost;
+use crate::relay::{PROCESS_RUNS, update_router};
 use crate::scheduler::Input;
 use crate::{DiskState, PlantedBug, Simulation};
 
@@ -114,6 +116,7 @@ impl AdviceLog {
 pub(crate) struct GatewayNode {
     /// `None` while the process is down.
     pub machine: Option<Gateway>,
+    pub router: Option<Router>,
     pub store: Arc<RecordingStore>,
     advice_log: AdviceLog,
     /// It outlives the process, so that a member keeps its old policy across restarts.
@@ -163,6 +166,11 @@ impl Simulation {
         self.config.replica_count = self.config.replica_count.min(replica_count);
     }
 
+    /// Undoes [`Self::reduce_replica_count`], up to the initial count.
+    pub fn raise_replica_count(&mut self, replica_count: usize) {
+        self.config.replica_count = self.config.replica_count.max(replica_count);
+    }
+
     pub(crate) fn start_gateway(&mut self, gateway: NodeId) {
         let (member, own) = gateway.as_replica().expect("the node is a gateway");
         let replicas = ReplicaConfig { own, count: self.config.list_replicas(member).len() };
@@ -173,6 +181,7 @@ impl Simulation {
         }
         let keys = self.fixture.get_member_keys(member);
         let nonce = Tag(self.scheduler.random.random());
+        node.router = Some(Router::new(network.clone(), gateway, keys.current.clone()));
         let machine = Gateway::new(network, member, replicas, keys, node.get_index(), nonce);
         node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
     }
@@ -180,7 +189,10 @@ impl Simulation {
     pub(crate) fn handle_gateway_input(&mut self, sender: NodeId, input: Input) {
         let now_ms = self.get_local_time(sender);
         let node = self.gateways.get_mut(&sender).expect("the node is a gateway");
-        let machine = node.machine.as_mut().expect("only a running process gets input");
+        let (machine, router) =
+            node.machine.as_mut().zip(node.router.as_mut()).expect(PROCESS_RUNS);
+        update_router(router, now_ms, machine.network(), &input);
+        router.poll_events().into_iter().for_each(|event| machine.handle_tunnel_event(event));
         match input {
             Input::Connection(peer, is_connected) => machine.handle_connection(peer, is_connected),
             Input::Frame(peer, frame) => {
@@ -225,7 +237,8 @@ impl Simulation {
         for output in client_outputs {
             self.handle_client_output(sender, output);
         }
-        self.finish_round(sender, frames, timeout_ms);
+        let router_timeout_ms = self.route_gateway_frames(sender, now_ms, frames);
+        self.finish_round(sender, Vec::new(), timeout_ms.min(router_timeout_ms));
     }
 
     /// Returns the state machine of `member`'s first gateway, unless it is down or paused.

@@ -1,13 +1,32 @@
-//! The tunnels of the simulated auditors.
+//! The tunnels of the simulated auditors and gateways.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_messages::{AuditorId, NodeId};
-use curlew_relay::forward_frame;
+use curlew_messages::{AuditorId, Network, NodeId};
+use curlew_relay::{Router, forward_frame};
 
 use crate::Simulation;
 use crate::scheduler::Input;
 
-const PROCESS_RUNS: &str = "only a running process gets input";
+pub(crate) const PROCESS_RUNS: &str = "only a running process gets input";
+
+/// Shows `network` and `input` to `router`.
+pub(crate) fn update_router(
+    router: &mut Router,
+    now_ms: u64,
+    network: &Arc<Network>,
+    input: &Input,
+) {
+    router.update_roster(now_ms, network);
+    match input {
+        &Input::Connection(peer, is_connected) => {
+            router.handle_connection(now_ms, peer, is_connected)
+        }
+        Input::Frame(peer, frame) => drop(router.handle_frame(now_ms, *peer, frame)),
+        _ => {}
+    }
+}
 
 impl Simulation {
     /// Forwards `input` if it asks `relay` to do so, and returns whether it does.
@@ -25,14 +44,7 @@ impl Simulation {
         let node = &mut self.auditors[usize::from(id.0)];
         let (router, machine) =
             node.router.as_mut().zip(node.machine.as_mut()).expect(PROCESS_RUNS);
-        router.update_roster(now_ms, machine.network());
-        match input {
-            &Input::Connection(peer, is_connected) => {
-                router.handle_connection(now_ms, peer, is_connected)
-            }
-            Input::Frame(peer, frame) => drop(router.handle_frame(now_ms, *peer, frame)),
-            _ => {}
-        }
+        update_router(router, now_ms, machine.network(), input);
         router.poll_events().into_iter().for_each(|it| machine.handle_tunnel_event(now_ms, it));
     }
 
@@ -50,6 +62,32 @@ impl Simulation {
         for peer in machine.poll_duplication_requests() {
             router.start_duplication(now_ms, peer);
         }
+        self.send_routed_frames(sender, &mut router, now_ms, frames);
+        self.auditors[usize::from(id.0)].router.insert(router).poll_timeout()
+    }
+
+    /// Like [`Self::route_frames`], for the process `gateway`.
+    pub(crate) fn route_gateway_frames(
+        &mut self,
+        gateway: NodeId,
+        now_ms: u64,
+        frames: Vec<(NodeId, Bytes)>,
+    ) -> u64 {
+        let mut router = self.get_gateway_node(gateway).router.take().expect(PROCESS_RUNS);
+        frames
+            .iter()
+            .for_each(|(recipient, frame)| self.check_dealt_seats(gateway, *recipient, frame));
+        self.send_routed_frames(gateway, &mut router, now_ms, frames);
+        self.get_gateway_node(gateway).router.insert(router).poll_timeout()
+    }
+
+    fn send_routed_frames(
+        &mut self,
+        sender: NodeId,
+        router: &mut Router,
+        now_ms: u64,
+        frames: Vec<(NodeId, Bytes)>,
+    ) {
         for (recipient, frame) in frames {
             if !router.is_direct(recipient) {
                 if self.frame_filter.as_mut().is_none_or(|it| it(sender, recipient, &frame)) {
@@ -63,6 +101,5 @@ impl Simulation {
         for (recipient, frame) in router.poll_frames(now_ms) {
             self.send_frame(sender, recipient, frame);
         }
-        self.auditors[usize::from(id.0)].router.insert(router).poll_timeout()
     }
 }

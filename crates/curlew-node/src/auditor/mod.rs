@@ -69,7 +69,8 @@ async fn drive_auditor(
         start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
     let mut monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
-    let mut router = Router::new(identity.network.clone(), id, identity.keystore.clone());
+    let mut router =
+        Router::new(identity.network.clone(), identity.node, identity.keystore.clone());
     let advice_counters = start_counter_store(&config.node.data_directory, endpoint.clone())?;
     let clock = Clock::start();
     loop {

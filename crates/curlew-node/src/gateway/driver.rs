@@ -9,6 +9,7 @@ use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
+use curlew_relay::Router;
 use curlew_rules::Policy;
 use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -49,6 +50,7 @@ pub(super) struct Driver {
     pub(super) ledger: Arc<LedgerClient>,
     hooks: Hooks,
     pub(super) endpoint: Endpoint<NodeId>,
+    router: Router,
     /// The links to the member's other gateway processes, if it has any.
     replica_endpoint: Option<Endpoint<NodeId>>,
     /// Bounded by the requests in progress at the member's processes.
@@ -118,6 +120,7 @@ impl Driver {
         hooks: Hooks,
         gateway: Gateway,
         endpoint: Endpoint<NodeId>,
+        router: Router,
         replica_endpoint: Option<Endpoint<NodeId>>,
         advice_commands: mpsc::UnboundedSender<AdviceCommand>,
         roster: RosterUpdater,
@@ -133,6 +136,7 @@ impl Driver {
             ledger: Arc::new(ledger),
             hooks,
             endpoint,
+            router,
             replica_endpoint,
             advice_commands,
             is_advice_log_verified: false,
@@ -171,7 +175,8 @@ impl Driver {
         // than necessary is kept.
         let (mut timer, mut timer_due_ms) = (pin!(self.clock.sleep_until(0)), 0);
         loop {
-            let due_ms = self.gateway.poll_timeout().min(query_due_ms);
+            let due_ms =
+                self.gateway.poll_timeout().min(self.router.poll_timeout()).min(query_due_ms);
             if due_ms < timer_due_ms {
                 timer.set(self.clock.sleep_until(due_ms));
                 timer_due_ms = due_ms;
@@ -212,13 +217,18 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: Event<NodeId>) -> Result<(), GatewayError> {
+        let now_ms = self.clock.now_ms();
         match event {
-            Event::Connected(peer) => self.gateway.handle_connection(peer, true),
-            Event::Disconnected(peer) => self.gateway.handle_connection(peer, false),
+            Event::Connected(peer) | Event::Disconnected(peer) => {
+                let is_connected = matches!(event, Event::Connected(_));
+                self.router.handle_connection(now_ms, peer, is_connected);
+                self.gateway.handle_connection(peer, is_connected);
+            }
+            Event::Message(peer, frame) if self.router.handle_frame(now_ms, peer, &frame) => {}
             Event::Message(peer, frame) => {
                 let Ok(message) = codec::decode(&frame) else { return Ok(()) };
                 self.ledger.handle_message(peer, &message, &frame);
-                self.gateway.handle_message(self.clock.now_ms(), peer, message)?;
+                self.gateway.handle_message(now_ms, peer, message)?;
             }
         }
         Ok(())
@@ -242,12 +252,15 @@ impl Driver {
     fn publish_output(&mut self, now_ms: u64) {
         self.roster.update_roster(self.gateway.network());
         self.start_jobs();
+        self.router.update_roster(now_ms, self.gateway.network());
+        self.router.poll_events().into_iter().for_each(|it| self.gateway.handle_tunnel_event(it));
         let mut frames = self.gateway.poll_frames();
         if let Some(endpoint) = &self.replica_endpoint {
             let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
             send_frames(endpoint, to_replicas.collect());
         }
-        send_frames(&self.endpoint, frames);
+        frames.into_iter().for_each(|(peer, frame)| self.router.send_frame(now_ms, peer, frame));
+        send_frames(&self.endpoint, self.router.poll_frames(now_ms));
         for command in self.gateway.poll_advice_commands() {
             let _ = self.advice_commands.send(command);
         }

@@ -12,7 +12,6 @@ use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_ledger_client::{LedgerClient, RemoteBlobs, SetFetcher};
 use curlew_messages::{AuditorId, Network};
-use curlew_rules::MemberId;
 use curlew_segments::History;
 use tokio::sync::Semaphore;
 
@@ -28,9 +27,10 @@ pub(super) struct Segments {
 }
 
 impl Segments {
-    pub(super) fn new(ledger: Arc<LedgerClient>, member: MemberId) -> Arc<Self> {
+    /// `node_index` spreads the gateway processes over the ledger nodes.
+    pub(super) fn new(ledger: Arc<LedgerClient>, node_index: usize) -> Arc<Self> {
         let permits = Arc::new(Semaphore::new(MAX_BLOCKING_THREAD_COUNT / 2));
-        let sets = SetFetcher::new(ledger.clone(), member.0.into());
+        let sets = SetFetcher::new(ledger.clone(), node_index);
         Arc::new(Self { blobs: RemoteBlobs::new(ledger), permits, sets })
     }
 }

@@ -36,6 +36,7 @@ use std::time::Duration;
 use curlew_gateway::{Gateway, MemberKeys};
 use curlew_http::{ApiConfig, HttpMetrics, Limits, Server};
 use curlew_messages::NodeId;
+use curlew_relay::Router;
 use curlew_rules::MemberId;
 use futures::FutureExt;
 use prometheus_client::registry::Registry;
@@ -143,8 +144,9 @@ async fn serve_gateway(
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
     let (directory, mut networks) = (roster.subscribe_members(), roster.subscribe());
     let (advice_sender, advice_commands) = mpsc::unbounded_channel();
+    let router = Router::new(network.clone(), identity.node, identity.keystore.clone());
     let (driver, handle) =
-        Driver::new(hooks, gateway, endpoint, replica_endpoint, advice_sender, roster);
+        Driver::new(hooks, gateway, endpoint, router, replica_endpoint, advice_sender, roster);
     let advice_lock = Arc::new(tokio::sync::Mutex::new(()));
     let advice_writer = advice_writer::run_advice_log(
         storage.clone(),
@@ -156,9 +158,10 @@ async fn serve_gateway(
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
     let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
+    let node_index = usize::from(member.0) + usize::from(replicas.own.0);
     let backend = Backend {
         ledger: driver.ledger.clone(),
-        segments: history::Segments::new(driver.ledger.clone(), member),
+        segments: history::Segments::new(driver.ledger.clone(), node_index),
         member,
         overview_caches: Default::default(),
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),

@@ -49,7 +49,7 @@ pub(super) async fn run_server(
             Some(event) = events.recv() => match event {
                 Event::Connected(peer) => server.handle_connection(clock.now_ms(), peer, true),
                 Event::Disconnected(peer) => server.handle_connection(clock.now_ms(), peer, false),
-                Event::Message(peer, frame) if relay_frame(&server.host().endpoint, peer, &frame) => {}
+                Event::Message(peer @ NodeId::Auditor(_), frame) if relay_frame(&server.host().endpoint, peer, &frame) => {}
                 Event::Message(peer, frame) => server.handle_frame(clock.now_ms(), peer, &frame),
             },
             Ok(()) = announcements.changed() => {

@@ -169,8 +169,7 @@ fn slowest_holders_of_late_deals_are_not_absent() {
 }
 
 #[test]
-#[should_panic(expected = "payments are refused although 9 firms are reachable")]
-fn known_issue_gateway_that_is_partitioned_from_three_firms_refuses_no_payment() {
+fn gateway_that_is_partitioned_from_three_firms_refuses_no_payment() {
     let mut simulation = start_simulation(Config::new(0, 12));
     let auditors = Vec::from_iter((0..3).map(AuditorId).map(NodeId::Auditor));
     simulation.begin_fault(Fault::OneWayPartition(auditors.clone(), vec![GATEWAY]));
@@ -183,4 +182,5 @@ fn known_issue_gateway_that_is_partitioned_from_three_firms_refuses_no_payment()
     payments
         .retain(|&it| wait_for_state(&mut simulation, it, Wait::Verdict).is_transient_refusal());
     assert_eq!(payments.len(), 0, "payments are refused although 9 firms are reachable");
+    assert_clean(simulation);
 }

@@ -36,7 +36,8 @@ impl RouterPair {
         let fixture = Fixture::new(&Config::new(0, 8));
         let routers = [0, 1].map(|index| {
             let keystore = fixture.get_keystore(NodeId::Auditor(key_holders[index]));
-            let mut router = Router::new(fixture.network.clone(), ENDS[index], keystore);
+            let mut router =
+                Router::new(fixture.network.clone(), NodeId::Auditor(ENDS[index]), keystore);
             RELAYS.into_iter().for_each(|relay| router.handle_connection(0, relay, true));
             router
         });
@@ -69,7 +70,7 @@ impl RouterPair {
             for index in [1, 0] {
                 for event in self.routers[index].poll_events() {
                     if let TunnelEvent::Frame(sender, frame) = event {
-                        assert_eq!((index, sender), (1, ENDS[0]));
+                        assert_eq!((index, sender), (1, NodeId::Auditor(ENDS[0])));
                         self.received.push(frame);
                     }
                 }
@@ -112,7 +113,7 @@ fn recorded_packets_give_a_restarted_recipient_no_frame() {
     pair.run_for(100);
     assert_eq!(pair.received.len(), 2);
     let keystore = pair.fixture.get_keystore(RECIPIENT);
-    let mut router = Router::new(pair.fixture.network.clone(), ENDS[1], keystore);
+    let mut router = Router::new(pair.fixture.network.clone(), NodeId::Auditor(ENDS[1]), keystore);
     router.handle_connection(0, RELAYS[0], true);
     assert!(pair.relayed.iter().all(|frame| router.handle_frame(0, RELAYS[0], frame)));
     assert_eq!(router.poll_events(), []);
@@ -161,7 +162,8 @@ fn other_relay_cannot_close_a_tunnel() {
         let bytes = &[0; 64];
         let packets = [Packet::Open, Packet::Data, Packet::Reply].map(|it| it(id, bytes));
         for packet in packets.into_iter().chain([Packet::Reset(id), Packet::ProbeReply]) {
-            let envelope = Envelope { is_forwarded: true, peer: ENDS[1 - index], packet };
+            let envelope =
+                Envelope { is_forwarded: true, peer: NodeId::Auditor(ENDS[1 - index]), packet };
             let frame = Message::Relay(envelope).to_frame();
             assert!(pair.routers[index].handle_frame(pair.now_ms, RELAYS[1], &frame));
         }
@@ -234,8 +236,11 @@ fn fragments_that_a_connection_loses_take_a_tunnel_although_a_relay_acknowledges
     pair.run_for(1000);
     pair.send_frames(&frames);
     let ids = codec::encode(&vec![(JobId(1), 0u32, 0u64)]);
-    let envelope =
-        Envelope { is_forwarded: true, peer: ENDS[1], packet: Packet::Acknowledgement(&ids) };
+    let envelope = Envelope {
+        is_forwarded: true,
+        peer: NodeId::Auditor(ENDS[1]),
+        packet: Packet::Acknowledgement(&ids),
+    };
     pair.routers[0].handle_frame(pair.now_ms, RELAYS[0], &Message::Relay(envelope).to_frame());
     pair.run_for(2000);
     assert!(pair.received == frames);

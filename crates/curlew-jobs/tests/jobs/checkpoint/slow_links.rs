@@ -25,6 +25,7 @@ fn assert_breach_is_timely(seed: u64, max_link_delay_ms: u64) {
     harness.run_for(1500);
     harness.simulation.change_policy();
     harness.run_for((start_ms + 7000).saturating_sub(harness.simulation.now_ms()));
+    harness.wait_until(|it| !it.list_attempts().last().unwrap().list_members().is_empty());
     let members = harness.list_attempts().last().unwrap().list_members();
     crash_auditors(&mut harness.simulation, &members[..1]);
     harness.wait_until(|it| {

@@ -166,3 +166,35 @@ fn processes_that_were_paused_during_their_removal_grant_nothing() {
     simulation.run_for(5000);
     assert_eq!(present_advice(&mut simulation, REPLICAS[1], 7), Some(Unknown));
 }
+
+#[test]
+fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
+    let mut simulation = Simulation::new(Config { replica_count: 3, ..Config::new(0, 7) });
+    let present_with_key = |simulation: &mut Simulation, gateway, (position, key)| {
+        let request =
+            Request::AcceptAdvice { position, key_tag: Some(Tag([key; _])), transaction: None };
+        get_presentation(simulation.execute_request(gateway, request))
+    };
+    let restart_processes = |simulation: &mut Simulation, replicas: &[NodeId], disk_state| {
+        let crash = simulation.begin_fault(Fault::Crash(replicas.into(), disk_state));
+        simulation.end_fault(crash);
+        simulation.run_for(4000);
+    };
+    let absence = simulation.begin_fault(Fault::Crash(REPLICAS[1..].into(), DiskState::Empty));
+    simulation.reduce_replica_count(1);
+    restart_processes(&mut simulation, &[GATEWAY], DiskState::Current);
+    assert_eq!(present_with_key(&mut simulation, GATEWAY, (7, 1)), Some(First));
+    simulation.run_for(500);
+    simulation.raise_replica_count(3);
+    restart_processes(&mut simulation, &[GATEWAY], DiskState::Current);
+    simulation.end_fault(absence);
+    wait_for_balance(&mut simulation, &REPLICAS);
+    for gateway in REPLICAS {
+        let actual =
+            [(7, 1), (7, 2), (8, 2)].map(|it| present_with_key(&mut simulation, gateway, it));
+        assert_eq!(actual, [Retried, Repeated, Unknown].map(Some));
+    }
+    // After an earlier start, an empty log may have lost marks.
+    restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Empty);
+    assert_eq!(present_with_key(&mut simulation, GATEWAY, (7, 1)), Some(Unknown));
+}
