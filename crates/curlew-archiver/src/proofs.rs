@@ -18,30 +18,38 @@ use parking_lot::Mutex;
 
 use crate::SegmentStore;
 use crate::accumulator::{Accumulator, read_chunks, read_subtrees};
-use crate::votes::SegmentVotes;
+use crate::votes::{EndorsementTrees, SegmentVotes};
+
+/// A gateway asks for hundreds of proofs from one segment, in turns with the other gateways of this node.
+const MAX_CACHED_SEGMENT_COUNT: usize = 4;
 
 /// The batches of one segment under their Merkle tree.
 struct LoadedSegment {
     index: u64,
     batches: Vec<SettledBatch>,
+    /// By the last position of each chunk.
+    commitments: BTreeMap<u64, Commitments>,
     commitment_roots: Vec<Digest>,
     tree: MerkleTree,
     /// The signatures and their grouping by signer, once a certificate has needed them.
     votes: Option<(SegmentVotes, BTreeMap<AuditorId, EndorsementRequest>)>,
+    endorsement_trees: EndorsementTrees,
 }
 
-/// The segment of the latest proof. Its lock limits the work on proofs to one thread.
+/// The segments of the latest proofs, the most recently used last. Its lock limits the work on proofs to one thread.
 #[derive(Default)]
-pub(crate) struct ProofCache(Mutex<Option<LoadedSegment>>);
+pub(crate) struct ProofCache(Mutex<Vec<LoadedSegment>>);
 
 impl LoadedSegment {
     fn load(history: &History, index: u64) -> io::Result<Self> {
         let (chunks, mut commitment_roots) = (read_chunks(history, index)?, Vec::new());
+        let mut chunk_commitments = BTreeMap::new();
         for batches in &chunks {
             let last_position = batches[batches.len() - 1].positions().end - 1;
             let commitments: Commitments =
                 history.require_value(Key::Commitments(last_position))?;
             commitment_roots.extend(batches.iter().map(|it| commitments.build_tree(it).root()));
+            chunk_commitments.insert(last_position, commitments);
         }
         let batches = chunks.concat();
         let leaves = batches.iter().zip(&commitment_roots).map(|(it, &root)| it.compute_leaf(root));
@@ -49,9 +57,16 @@ impl LoadedSegment {
             index,
             tree: MerkleTree::new(leaves.collect()),
             batches,
+            commitments: chunk_commitments,
             commitment_roots,
             votes: None,
+            endorsement_trees: EndorsementTrees::new(),
         })
+    }
+
+    fn find_batch_index(&self, position: u64) -> Option<usize> {
+        let index = self.batches.partition_point(|batch| batch.positions().end <= position);
+        self.batches.get(index)?.positions().contains(&position).then_some(index)
     }
 }
 
@@ -81,7 +96,7 @@ impl SegmentStore {
     ) -> Option<SegmentProof> {
         let mut cache = self.proofs.0.lock();
         let settlement = self.build_batch_proof(&mut cache, certification, position)?;
-        let (segment, verdict) = (cache.as_mut()?, settlement.batch.get_verdict(position)?);
+        let (segment, verdict) = (cache.last_mut()?, settlement.batch.get_verdict(position)?);
         if segment.votes.is_none() {
             let file = self.check_file(segment.index, None).ok()??;
             let votes = SegmentVotes::decompress(&file.votes).ok()?;
@@ -89,8 +104,7 @@ impl SegmentStore {
             segment.votes = Some((votes, requests));
         }
         let (votes, requests) = segment.votes.as_ref()?;
-        let (_, commitments) =
-            self.open_history(certification)?.read_commitments(position).ok()??;
+        let (_, commitments) = segment.commitments.range(position..).next()?;
         let (terms, commitment) = commitments.get_row(position);
         let index = (position - settlement.batch.first_position) as usize;
         let roster_version = certification.header.roster.version as usize;
@@ -100,7 +114,7 @@ impl SegmentStore {
             terms,
             commitment,
             siblings: commitments.build_tree(&settlement.batch).prove([index]),
-            signatures: votes.list_signatures(requests, verdict),
+            signatures: votes.list_signatures(requests, &mut segment.endorsement_trees, verdict),
             settlement,
         })
     }
@@ -112,17 +126,26 @@ impl SegmentStore {
 
     fn build_batch_proof(
         self: &Arc<Self>,
-        cache: &mut Option<LoadedSegment>,
+        cache: &mut Vec<LoadedSegment>,
         certification: &CertifiedEvent,
         position: u64,
     ) -> Option<BatchProof> {
         let history = self.open_history(certification)?;
-        let index = history.find_chunk(position).ok()??.segment;
-        if cache.as_ref().is_none_or(|segment| segment.index != index) {
-            *cache = LoadedSegment::load(&history, index).ok();
+        let has_position = |it: &LoadedSegment| {
+            it.index <= history.header.index && it.find_batch_index(position).is_some()
+        };
+        let segment = match cache.iter().position(has_position) {
+            Some(cache_index) => cache.remove(cache_index),
+            None => {
+                LoadedSegment::load(&history, history.find_chunk(position).ok()??.segment).ok()?
+            }
+        };
+        if cache.len() == MAX_CACHED_SEGMENT_COUNT {
+            cache.remove(0);
         }
-        let LoadedSegment { batches, commitment_roots, tree, .. } = cache.as_ref()?;
-        let batch_index = batches.partition_point(|batch| batch.positions().end <= position);
+        cache.push(segment);
+        let segment @ LoadedSegment { batches, commitment_roots, tree, .. } = cache.last()?;
+        let (index, batch_index) = (segment.index, segment.find_batch_index(position)?);
         let read_subtrees = |index| read_subtrees(&history, index);
         let accumulator = Accumulator { leaf_count: history.header.index + 1, read_subtrees };
         Some(BatchProof {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Signature, THRESHOLD};
 use curlew_messages::certificate::HolderSignature;
 use curlew_messages::codec::Stored;
@@ -20,6 +21,9 @@ use serde::{Deserialize, Serialize};
 const MAX_ENCODED_BYTES: usize = 128 << 20;
 /// The most reports and votes of one segment.
 const MAX_VOTE_COUNT: usize = 1 << 21;
+
+/// By signer, the Merkle tree of its endorsed verdicts, once a certificate has needed it.
+pub(crate) type EndorsementTrees = BTreeMap<AuditorId, Option<MerkleTree>>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SegmentVotes {
@@ -119,12 +123,16 @@ impl SegmentVotes {
     pub(crate) fn list_signatures(
         &self,
         requests: &BTreeMap<AuditorId, EndorsementRequest>,
+        trees: &mut EndorsementTrees,
         verdict: RowVerdict,
     ) -> Vec<HolderSignature> {
-        let detach = |(auditor, EndorsementRequest { verdicts, reports }): (_, &_)| {
+        let detach = |(auditor, EndorsementRequest { verdicts, reports }): (&AuditorId, &_)| {
             let index = verdicts.binary_search_by_key(&verdict.position, |it| it.position).ok()?;
             Some(match self.endorsements.get(auditor) {
-                Some(it) => HolderSignature::Endorsement(it.detach_verdict(verdicts, index)),
+                Some(it) => {
+                    let tree = trees.entry(*auditor).or_default();
+                    HolderSignature::Endorsement(it.detach_verdict(verdicts, index, tree))
+                }
                 None => HolderSignature::Vote(
                     reports.iter().find_map(|it| it.detach_vote(verdict))?.into(),
                 ),

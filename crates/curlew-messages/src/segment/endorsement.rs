@@ -59,9 +59,15 @@ impl Endorsement {
         self.verify_root(network, build_tree(verdicts).root())
     }
 
-    /// Returns what the verdict at `index` of the endorsed `verdicts` needs to be verified alone.
-    pub fn detach_verdict(self, verdicts: &[RowVerdict], index: usize) -> EndorsedVerdict {
-        let siblings = build_tree(verdicts).prove([index]);
+    /// Returns what the verdict at `index` of the endorsed `verdicts` needs to be verified alone. `tree`
+    /// caches the Merkle tree of `verdicts`.
+    pub fn detach_verdict(
+        self,
+        verdicts: &[RowVerdict],
+        index: usize,
+        tree: &mut Option<MerkleTree>,
+    ) -> EndorsedVerdict {
+        let siblings = tree.get_or_insert_with(|| build_tree(verdicts)).prove([index]);
         EndorsedVerdict { endorsement: self, index, count: verdicts.len(), siblings }
     }
 
