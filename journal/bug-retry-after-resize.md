@@ -15,3 +15,7 @@ So when logs that can form a majority are lost, or belong to processes that have
 The first was seen to fail without the fix. On processes, all three now give the receipt; another key still gets `advice-replayed`, and another advice `advice-log-incomplete`.
 
 **Cost.** One further variant in the messages between replicas.
+
+**Open.** The tester's soak, which also erases and reverts logs and brings removed processes back, still had 13 such retries, and no other violation. A process that was added since and
+has kept its log could prove that it lost nothing, but the log stores one position for both kinds of gap, and a second was not added.
+`known_issue_retry_gets_its_receipt_after_new_processes_restart_without_a_restore` shows that case.

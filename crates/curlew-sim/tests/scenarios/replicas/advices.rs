@@ -167,19 +167,25 @@ fn processes_that_were_paused_during_their_removal_grant_nothing() {
     assert_eq!(present_advice(&mut simulation, REPLICAS[1], 7), Some(Unknown));
 }
 
-#[test]
-fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
+fn present_with_key(
+    simulation: &mut Simulation,
+    gateway: NodeId,
+    (position, key): (u64, u8),
+) -> Option<Presentation> {
+    let request =
+        Request::AcceptAdvice { position, key_tag: Some(Tag([key; _])), transaction: None };
+    get_presentation(simulation.execute_request(gateway, request))
+}
+
+fn restart_processes(simulation: &mut Simulation, replicas: &[NodeId], disk_state: DiskState) {
+    let crash = simulation.begin_fault(Fault::Crash(replicas.into(), disk_state));
+    simulation.end_fault(crash);
+    simulation.run_for(4000);
+}
+
+/// Returns 3 processes, of which the first has accepted position 7 with key 1 before the others were added.
+fn add_processes_after_acceptance() -> Simulation {
     let mut simulation = Simulation::new(Config { replica_count: 3, ..Config::new(0, 7) });
-    let present_with_key = |simulation: &mut Simulation, gateway, (position, key)| {
-        let request =
-            Request::AcceptAdvice { position, key_tag: Some(Tag([key; _])), transaction: None };
-        get_presentation(simulation.execute_request(gateway, request))
-    };
-    let restart_processes = |simulation: &mut Simulation, replicas: &[NodeId], disk_state| {
-        let crash = simulation.begin_fault(Fault::Crash(replicas.into(), disk_state));
-        simulation.end_fault(crash);
-        simulation.run_for(4000);
-    };
     let absence = simulation.begin_fault(Fault::Crash(REPLICAS[1..].into(), DiskState::Empty));
     simulation.reduce_replica_count(1);
     restart_processes(&mut simulation, &[GATEWAY], DiskState::Current);
@@ -189,6 +195,12 @@ fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
     restart_processes(&mut simulation, &[GATEWAY], DiskState::Current);
     simulation.end_fault(absence);
     wait_for_balance(&mut simulation, &REPLICAS);
+    simulation
+}
+
+#[test]
+fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
+    let mut simulation = add_processes_after_acceptance();
     for gateway in REPLICAS {
         let actual =
             [(7, 1), (7, 2), (8, 2)].map(|it| present_with_key(&mut simulation, gateway, it));
@@ -197,4 +209,13 @@ fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
     // After an earlier start, an empty log may have lost marks.
     restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Empty);
     assert_eq!(present_with_key(&mut simulation, GATEWAY, (7, 1)), Some(Unknown));
+}
+
+#[test]
+#[should_panic(expected = "the retry has no receipt")]
+fn known_issue_retry_gets_its_receipt_after_new_processes_restart_without_a_restore() {
+    let mut simulation = add_processes_after_acceptance();
+    restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Current);
+    let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
+    assert_eq!(actual, Some(Retried), "the retry has no receipt");
 }
