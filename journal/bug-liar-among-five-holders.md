@@ -32,6 +32,14 @@ row is still waiting after 30 s. They now assert that nothing has moved at the f
 
 **Cost.** Up to 21 further jobs for one row, at most 7 between other attempts. The row then counts as moved from few holders.
 
+**The order of the pairs.** Another fixer found that 2 holders that withhold 30% of their messages could keep a refresh unfinished for 300 s. Their victims' values are wrong too, so the search
+went through pairs of honest holders, each with a timeout. It now omits first the pair with the most reports in all attempts so far. With the workload of
+`retries_exclude_two_liars_that_make_their_victims_suspects`, 3 of 60 seeds took 440 to 750 s before, and none of 120 takes 300 s now.
+`search_first_omits_the_pair_with_the_most_reports_in_all_attempts` checks the order; I ran it only with the fix.
+
+**A lead that did not repeat.** `daily/two-lying-firms` with 12 firms of one auditor had left the day open for 60 s in 2 runs at a load average above 150. In 3 runs with 4 members at 42 to 64, before
+that change of the order, the day closed in 5.6 to 5.8 s.
+
 ## Liars with the member's keys
 
 **Cause.** Seats 1 to 3 lie on two cubics with valid tags, seat 4 on `f` and seat 5 on `g`. The stored state is the same whichever of the two lies, so the row cannot

@@ -102,6 +102,9 @@ pub(super) struct ReshareDetails {
     /// How many of them are omitted before `deferred_strategy`.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     remaining_pair_count: u8,
+    /// The sum of [`Progress::named_firms`] over all attempts since `first_failure_ms`.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    report_counts: BTreeMap<FirmId, u64>,
 }
 
 impl ReshareDetails {
@@ -112,7 +115,15 @@ impl ReshareDetails {
     fn pop_search_strategy(&mut self) -> Option<Strategy> {
         self.inconsistent_firms.pop().map(Strategy::OmitFifthHolder).or_else(|| {
             self.remaining_pair_count = self.remaining_pair_count.checked_sub(1)?;
-            self.inconsistent_pairs.pop().map(Strategy::OmitPair)
+            // The victims of withheld messages vary between attempts, and the liars do not.
+            let count_reports = |&index: &usize| -> u64 {
+                self.inconsistent_pairs[index]
+                    .iter()
+                    .filter_map(|it| self.report_counts.get(it))
+                    .sum()
+            };
+            let index = (0..self.inconsistent_pairs.len()).max_by_key(count_reports)?;
+            Some(Strategy::OmitPair(self.inconsistent_pairs.remove(index)))
         })
     }
 }
@@ -155,6 +166,11 @@ impl ReshareTask {
         progress: &Progress,
         get_initial_score: impl Fn(FirmId) -> u32,
     ) {
+        if self.details.first_failure_ms.is_some() {
+            for (&firm, &reporter_count) in &progress.named_firms {
+                *self.details.report_counts.entry(firm).or_default() += u64::from(reporter_count);
+            }
+        }
         // The omissions of one search count as one attempt, so that all precede a repair's timeout.
         if self.details.strategy.is_search() {
             self.details.strategy = self.details.deferred_strategy;
@@ -239,6 +255,20 @@ mod tests {
         for expected in [Strategy::Normal, Strategy::IncludeAll].into_iter().chain(exclusions) {
             assert!(strategies.contains(&expected), "{strategies:?}");
         }
+    }
+
+    #[test]
+    fn search_first_omits_the_pair_with_the_most_reports_in_all_attempts() {
+        let pairs = (0..7).flat_map(|last| (0..last).map(move |first| [first, last].map(FirmId)));
+        let mut task = ReshareTask::default();
+        task.details.first_failure_ms = Some(0);
+        for victim in [0, 2, 5, 6] {
+            let named_firms = [(1, 2), (3, 2), (victim, 4)].map(|it| (FirmId(it.0), it.1)).into();
+            let inconsistent_pairs = pairs.clone().collect();
+            let progress = Progress { named_firms, inconsistent_pairs, ..Progress::default() };
+            task.schedule_retry(0, &progress, |_| 0);
+        }
+        assert_eq!(task.details.strategy, Strategy::OmitPair([1, 3].map(FirmId)));
     }
 
     #[test]
