@@ -7,8 +7,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
-| jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
-| jobs | In `daily/two-lying-firms` with 12 firms of one auditor, the day was still open after 60 s with the liars, which the scenario allows. | 2 runs at a load average above 150 |
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
@@ -16,7 +14,7 @@ Changed tests that a second reader judged weaker, or has not read; the others ar
 
 | test | change |
 | --- | --- |
-| `liar_gets_few_findings_recorded_...` | Weaker: it allows 121 records a minute instead of 8, since each loss is recorded at once. It limits repairs to 7. |
+| `liar_gets_few_findings_recorded_...` | Weaker: it allows 121 records a minute instead of 8, since each loss is recorded at once. It limits repairs to 7. [The earlier bound cannot return](bug-repeated-loss-recorded-late.md). |
 | `screening/mixed_text.rs` | Weaker: `GONZALEZ Pedro` no longer matches `GONZALEZXXX`. |
 | two tests of delayed statements | They expect a rejection that the Rust client retries. |
 | `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
