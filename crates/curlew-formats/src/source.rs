@@ -1,7 +1,7 @@
 //! A text stream whose beginning can be inspected before it is read.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::io::{self, BufRead, Cursor, Read};
 use std::path::Path;
 
 use encoding_rs::{Encoding, UTF_8};
@@ -14,7 +14,7 @@ use crate::InputError;
 /// The length of the prefix in which the format, header and number conventions are recognized.
 const PREFIX_BYTES: u64 = 256 << 10;
 
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: u64 = 64 << 10;
 
 pub(crate) const NOT_UTF8: &str = "text is not UTF-8; save the file with the UTF-8 encoding";
 
@@ -93,8 +93,35 @@ impl<'a> Source<'a> {
     }
 
     pub(crate) fn into_stream(self) -> Stream<'a> {
-        let remainder = BufReader::with_capacity(BUFFER_BYTES, self.remainder);
-        Box::new(Cursor::new(self.prefix).chain(remainder))
+        Box::new(LookaheadReader { buffer: self.prefix, offset: 0, remainder: self.remainder })
+    }
+}
+
+/// A buffered reader whose buffer always has the whole next character, such as a byte order mark.
+struct LookaheadReader<R> {
+    buffer: Vec<u8>,
+    /// The length of the consumed part of `buffer`.
+    offset: usize,
+    remainder: R,
+}
+
+impl<R: Read> BufRead for LookaheadReader<R> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.buffer.len() - self.offset < char::MAX.len_utf8() {
+            self.buffer.drain(..std::mem::take(&mut self.offset));
+            self.remainder.by_ref().take(BUFFER_BYTES).read_to_end(&mut self.buffer)?;
+        }
+        Ok(&self.buffer[self.offset..])
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.offset += length;
+    }
+}
+
+impl<R: Read> Read for LookaheadReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?.read(buffer).inspect(|&length| self.consume(length))
     }
 }
 

@@ -108,3 +108,14 @@ fn byte_order_mark_excludes_the_declared_encoding() {
     let marked_text = format!("\u{feff}{}", text.replace("UTF-8", "windows-1250"));
     assert_eq!(read_records(marked_text).unwrap(), read_records(text).unwrap());
 }
+
+#[test]
+fn byte_order_mark_of_a_row_is_removed_across_the_end_of_a_buffer() {
+    let header = "payment_id,member,counterparty,amount,currency,settlement_date,debtor,creditor";
+    let row = "p,m01,m02,1,EUR,2027-01-08,D0,C0";
+    let expected = read_records(format!("{header}\n{row}")).unwrap();
+    for offset in [(256 << 10) - 2, (256 << 10) - 1, (320 << 10) - 1] {
+        let text = format!("{header}{}\u{feff}{row}", "\n".repeat(offset - header.len()));
+        assert_eq!(read_records(text).unwrap()[0].payment_id, expected[0].payment_id, "{offset}");
+    }
+}
