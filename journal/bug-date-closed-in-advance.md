@@ -22,3 +22,6 @@ The script exits with 0, and the new member of the tester's case `future_date` p
 
 **Cost.** One field in the snapshot. A false opening balance next to a premature close with a statement passes, with the mark. The ledger does not know when a date was closed,
 so an upgrade on or after that date cuts off the earlier ones, which are then all in the past. A member that is added while a premature close is still in its statement window starts after that date.
+
+**Regression.** A model tester of this fix showed that a false opening balance after such a date passed, marked, although no earlier date had gained a payment. The closing balance
+is now forgotten only when an earlier date closes for that account. `balance_of_a_date_closed_in_advance_is_compared_if_the_earlier_dates_stay_empty` failed before.

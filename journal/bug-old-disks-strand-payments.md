@@ -17,3 +17,16 @@ they hold the rows that they claim. It then repairs the remaining losses once mo
 **Cost.** One more campaign after a withdrawal. `holders` counts no share of an old disk until its repair.
 
 Both scripts exit with 0. The second test first required all 30 rows. Under other draws, one had moved to the 4 interim disks that the test discards, so it now requires each row that has 4 shares left.
+
+## Finds of a model tester of that fix
+
+Each test failed before its fix.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| Two old copies and two late volumes stranded payments with 5 shares. | A corruption campaign that strands rows leaves no record, so only 2 firms counted. | A stranded or lost row also withdraws the losses of old copies. | `intact_disks_that_return_repair_the_rows_that_two_old_copies_lack` |
+| Volumes that had returned under 0.2.0 stayed lost. | No earlier loss counted as an old copy. | Each does, unless the revised rules saw an empty disk. | `volumes_that_returned_before_the_upgrade_take_part_in_the_repair` |
+| For 10 s the ledger wrote off repaired payments. | It kept the previous census. | A withdrawal discards it. | `payment_is_not_written_off_once_its_holders_volumes_are_back` |
+| Payments that a re-audit had skipped never got its verdict. | A skipped position was final. | A withdrawal makes them pending again, for up to 256 jobs' positions and while the policy is in force. | `skipped_payments_get_their_verdicts_after_their_holders_volumes_return` |
+
+**Cost.** If an earlier release has stranded a row, the upgrade moves all rows of the auditors with those losses once.

@@ -39,9 +39,9 @@ struct DiskState {
     /// The interval after the start of the latest repair, and its end.
     repair_interval_ms: u64,
     repair_due_ms: u64,
-    /// Whether the disk of the latest recorded loss is an old copy, which still has some shares.
+    /// Whether the latest recorded loss is of an empty disk. Any other can be of an old copy with some shares.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
-    has_old_copy: bool,
+    was_empty: bool,
 }
 
 impl DiskState {
@@ -102,27 +102,36 @@ impl Disks {
     }
 
     /// Records the losses that late reports have shown, withdraws those of old copies whose shares may be
-    /// needed, and starts the repairs that are due.
+    /// needed, and starts the repairs that are due. Returns whether it has withdrawn one.
     pub(super) fn record_late_losses(
         &mut self,
         context: &mut Context<'_>,
         resharing: &mut Resharing,
-    ) {
+        has_lost_rows: bool,
+    ) -> bool {
+        let mut has_withdrawal = false;
         for (&auditor, state) in &mut self.0 {
             if state.has_unrecorded_loss && state.may_record_loss(context) {
                 state.has_unrecorded_loss = false;
                 if !resharing.losses.is_permanent(auditor) {
                     resharing.record_disk_loss(context, auditor);
-                    state.has_old_copy = context.network.has_revised_rules();
+                    state.was_empty = false;
                 }
             }
-            if state.has_old_copy && may_strand_rows(context, resharing) {
-                state.has_old_copy = false;
+            if context.network.has_revised_rules()
+                && !state.was_empty
+                && resharing.has_undeclared_loss(auditor)
+                && (has_lost_rows
+                    || !resharing.has_pending_repair(auditor)
+                    || may_strand_rows(context, resharing))
+            {
                 resharing.withdraw_loss(auditor);
+                has_withdrawal = true;
             }
             state.start_due_repair(context, resharing, auditor);
         }
         resharing.repeat_stranded_repairs(context);
+        has_withdrawal
     }
 
     pub(super) fn apply_report(
@@ -153,7 +162,7 @@ impl Disks {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
                     resharing.record_disk_loss(context, auditor);
-                    state.has_old_copy = counter.count > 0 && context.network.has_revised_rules();
+                    state.was_empty = counter.count == 0 && context.network.has_revised_rules();
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
                 }
                 (state.counter, state.start) = (*counter, Some((now.height, counter.count)));

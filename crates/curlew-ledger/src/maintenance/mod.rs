@@ -181,7 +181,11 @@ impl Maintenance {
             for report in entries.disk_reports {
                 services.disks.apply_report(context, &mut services.resharing, report);
             }
-            services.disks.record_late_losses(context, &mut services.resharing);
+            let has_lost_rows = !services.write_offs.blockage.lost.is_empty();
+            if services.disks.record_late_losses(context, &mut services.resharing, has_lost_rows) {
+                services.write_offs.discard_census(context);
+                services.reaudits.record_returned_shares();
+            }
             for approval in entries.approvals {
                 services.apply_approval(context, approval);
             }

@@ -165,6 +165,15 @@ fn balance_of_a_date_closed_in_advance_is_no_predecessor_after_an_earlier_close(
 }
 
 #[test]
+fn balance_of_a_date_closed_in_advance_is_compared_if_the_earlier_dates_stay_empty() {
+    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    close_with_balance(&mut harness, get_group(1, 1), 0);
+    upgrade_network(&mut harness);
+    attest_date(&mut harness, 2);
+    assert_eq!(close_with_balance(&mut harness, get_group(1, 2), 100), (false, false));
+}
+
+#[test]
 fn pending_close_of_a_future_date_is_not_compared_across_an_open_date() {
     let mut config = Config { has_revised_rules: false, ..create_config(1, 7) };
     config.day_windows.as_mut().unwrap().statement_window_ms = 30_000;

@@ -21,6 +21,7 @@ use curlew_store::vault::{Change, Vault};
 
 use super::harness::*;
 use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};
+use crate::reshare::disks::restart_auditors;
 use crate::support::{assert_motion_changes_nothing, crash_auditors, decide_motion, erase_disks};
 
 const PAYMENT_COUNT: usize = 60;
@@ -418,4 +419,38 @@ fn census_follows_the_previous_one_within_thirteen_seconds_on_an_idle_ledger() {
             "census_count is {census_count}"
         );
     }
+}
+
+/// Restarts 4 holders of a new payment without their volumes, and waits until its position is listed as lost.
+fn detach_volumes(harness: &mut Harness) -> (u64, Vec<AuditorId>) {
+    let position = harness.pay([(GROUP, 1, 5)])[0];
+    harness.run_for(1000);
+    let holders = list_holders(harness, position)[..4].to_vec();
+    holders.iter().for_each(|&holder| harness.simulation.back_up_disk(holder));
+    restart_auditors(&mut harness.simulation, &holders, DiskState::Empty, 0);
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost.contains(&position));
+    (position, holders)
+}
+
+#[test]
+fn payment_is_not_written_off_once_its_holders_volumes_are_back() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let (position, holders) = detach_volumes(&mut harness);
+    restart_auditors(&mut harness.simulation, &holders, DiskState::Old, 0);
+    // The ledger records each of the two starts as a loss.
+    let is_loss = |event: &&MaintenanceEvent| matches!(event, MaintenanceEvent::Lost(..));
+    harness.wait_until(|it| it.simulation.list_maintenance_events().filter(is_loss).count() > 4);
+    assert_write_off_is_refused(&mut harness, &[position]);
+    assert_eq!(harness.wait_for_close(DATE)[&GROUP].written_off, RuleMarks::None);
+}
+
+#[test]
+fn volumes_that_returned_before_the_upgrade_take_part_in_the_repair() {
+    let mut harness =
+        Harness::start(curlew_sim::Config { has_revised_rules: false, ..create_config(0, 8) });
+    let (_, holders) = detach_volumes(&mut harness);
+    restart_auditors(&mut harness.simulation, &holders, DiskState::Old, 20_000);
+    harness.simulation.activate_revised_rules();
+    assert_eq!(harness.wait_for_close(DATE)[&GROUP].written_off, RuleMarks::None);
 }

@@ -5,9 +5,11 @@ use curlew_messages::entry::EntryBody;
 use curlew_messages::history_query::{HistoryQuery, HistoryReport, PositionFilter};
 use curlew_messages::maintenance::{PositionSet, Schedule};
 use curlew_rules::MemberId;
+use curlew_sim::DiskState;
 use curlew_store::vault::{Change, Vault};
 
 use super::*;
+use crate::reshare::disks::restart_auditors;
 use crate::support::submit_refused_payments;
 
 fn erase_shares(simulation: &Simulation, position: u64, share_count: usize) {
@@ -70,4 +72,16 @@ fn lying_ledger_nodes_hide_no_stranded_payment() {
         simulation.run_for(10);
     }
     assert_eq!(wait_until_finished(simulation).stranded_count, 1);
+}
+
+#[test]
+fn skipped_payments_get_their_verdicts_after_their_holders_volumes_return() {
+    let simulation = &mut start_with_payments(Config::new(1, 7), 5);
+    let holders = Vec::from_iter(simulation.network().auditors().take(4));
+    holders.iter().for_each(|&holder| simulation.back_up_disk(holder));
+    restart_auditors(simulation, &holders, DiskState::Empty, 10_000);
+    assert_eq!(run_reaudit(simulation), (0, 5));
+    restart_auditors(simulation, &holders, DiskState::Old, 60_000);
+    let status = wait_until_finished(simulation);
+    assert_eq!((status.verdict_count, status.stranded_count), (5, 0), "the payments stay skipped");
 }

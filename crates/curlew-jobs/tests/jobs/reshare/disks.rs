@@ -23,9 +23,7 @@ use crate::support::{TIMEOUT_MS, crash_auditors};
 pub const AUDITOR: AuditorId = AuditorId(4);
 
 pub fn restart_auditor(simulation: &mut Simulation, disk_state: DiskState, run_ms: u64) {
-    let crash = simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(AUDITOR)], disk_state));
-    simulation.end_fault(crash);
-    simulation.run_for(run_ms);
+    restart_auditors(simulation, &[AUDITOR], disk_state, run_ms);
 }
 
 fn count_losses(simulation: &Simulation) -> usize {
@@ -170,6 +168,36 @@ fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
         assert!(rows.contains_key(&1));
         assert_rows_move(&mut network, rows.into_keys(), height);
     }
+}
+
+pub fn restart_auditors(
+    simulation: &mut Simulation,
+    auditors: &[AuditorId],
+    disk_state: DiskState,
+    run_ms: u64,
+) {
+    let nodes = auditors.iter().copied().map(NodeId::Auditor).collect();
+    let crash = simulation.begin_fault(Fault::Crash(nodes, disk_state));
+    simulation.end_fault(crash);
+    simulation.run_for(run_ms);
+}
+
+#[test]
+fn intact_disks_that_return_repair_the_rows_that_two_old_copies_lack() {
+    let mut network = Network::start(3, 30);
+    let simulation = &mut network.simulation;
+    let auditors = Vec::from_iter(simulation.list_rows()[&1][..4].iter().map(|row| row.0));
+    for &auditor in &auditors[..2] {
+        let vault = simulation.get_vault(auditor);
+        vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+    }
+    auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+    add_payments(simulation);
+    let height = simulation.blocks().len() as u64;
+    restart_auditors(simulation, &auditors[..2], DiskState::Old, 0);
+    restart_auditors(simulation, &auditors[2..], DiskState::Empty, 60_000);
+    restart_auditors(simulation, &auditors[2..], DiskState::Old, 0);
+    assert_rows_move(&mut network, 1..2, height);
 }
 
 /// Runs a refresh up to the acknowledgement of [`AUDITOR`], which has a backup from before it, and

@@ -5,7 +5,7 @@ mod blame;
 mod broken_links;
 mod campaigns;
 pub mod collusion;
-mod disks;
+pub mod disks;
 mod holders;
 mod holdings;
 mod ledger_nodes;

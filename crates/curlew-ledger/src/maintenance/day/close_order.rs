@@ -62,17 +62,22 @@ impl Days {
         }
     }
 
-    /// Returns what the opening balance of `group` is compared with. The balances of a premature close can
-    /// lack the payments of earlier dates, so they are compared with no other date's.
+    /// Returns what the opening balance of `group` is compared with. That of a premature close can lack the
+    /// payments of earlier dates, so it is compared with no other date's.
     pub(super) fn get_predecessor(&self, group: Group) -> Predecessor {
         match self.closings.get_predecessor(group) {
-            Predecessor::Statement(previous)
-                if self.is_premature_close(previous.group.date)
-                    || self.is_premature_close(group.date) =>
-            {
+            Predecessor::Statement(_) if self.is_premature_close(group.date) => {
                 Predecessor::Forgotten
             }
             predecessor => predecessor,
+        }
+    }
+
+    /// Forgets the closing balances of the premature closes that can lack the payments of `group`, which
+    /// has just got its final verdicts.
+    pub(super) fn remove_premature_closings(&mut self, group: Group) {
+        for &date in self.premature_closes.iter().flat_map(|dates| dates.range(group.date..)) {
+            self.closings.remove_closing(Group { date, ..group });
         }
     }
 

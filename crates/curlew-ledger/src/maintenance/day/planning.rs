@@ -203,6 +203,7 @@ impl Days {
         for check in finals {
             let add_parts = |revision| (revision, self.groups[&check.group].statements[&revision]);
             self.closings.insert(check.group, check.revision.map(add_parts), next_closed_date);
+            self.remove_premature_closings(check.group);
         }
         let groups: Vec<_> = self.list_groups(date).map(|(&group, _)| group).collect();
         groups.into_iter().for_each(|group| self.remove_group(group));

@@ -186,6 +186,7 @@ impl Reaudits {
             if context.network.has_revised_rules() {
                 reaudit.remove_expired(context, resharing, &self.expired_prefix);
                 reaudit.count_stranded(context);
+                reaudit.retry_stranded(context);
             }
         }
         if context.network.has_revised_rules() {
@@ -199,6 +200,11 @@ impl Reaudits {
                 reaudit.start_job(context, resharing, &self.policies, baselines)
             });
         }
+    }
+
+    /// Makes each re-audit try its stranded payments again, since some lost shares have returned.
+    pub(super) fn record_returned_shares(&mut self) {
+        self.reaudits.iter_mut().for_each(|reaudit| reaudit.stranded.has_returned_shares = true);
     }
 
     /// Returns the lowest position that an unfinished re-audit has yet to evaluate.

@@ -79,6 +79,8 @@ pub(super) struct Reaudit {
     /// The time of the first preemption since a job last ran to its end.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     first_preemption_ms: Option<u64>,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) stranded: stranded::StrandedPayments,
 }
 
 impl Reaudit {
@@ -106,6 +108,7 @@ impl Reaudit {
             multiplication_budget: BUDGET.initial_size,
             skipped: VecDeque::new(),
             first_preemption_ms: None,
+            stranded: Default::default(),
         }
     }
 

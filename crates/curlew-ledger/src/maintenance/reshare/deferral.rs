@@ -33,13 +33,15 @@ impl Resharing {
         self.deferred_repairs.entry(auditor).or_default().corrupt_ranges.push(range);
     }
 
-    /// Replaces an unrepaired loss of `auditor` with corruption at all positions, so that the shares that it
-    /// claims take part in repairs. A declared loss stays.
+    /// Whether a loss of `auditor` is on record that no quorum has declared.
+    pub(crate) fn has_undeclared_loss(&self, auditor: AuditorId) -> bool {
+        self.losses.contains(auditor, 0) && !self.losses.is_permanent(auditor)
+    }
+
+    /// Replaces the undeclared loss of `auditor` with corruption at all positions, so that the shares that it
+    /// claims take part in repairs.
     pub(crate) fn withdraw_loss(&mut self, auditor: AuditorId) {
         let height = self.losses.get_first_generation(auditor);
-        if height == 0 || self.losses.is_permanent(auditor) {
-            return;
-        }
         let loss = Losses::from_iter([(auditor, height)]);
         self.losses.remove_repaired(&loss);
         for campaign in self.campaigns.values_mut().filter(|it| repairs_loss(it)) {

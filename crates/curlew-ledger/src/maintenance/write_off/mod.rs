@@ -61,9 +61,7 @@ impl WriteOffs {
         let is_stalled = checkpoints.is_stalled()
             || context.network.has_revised_rules() && !self.blockage.lost.is_subset(&self.attended);
         if !is_stalled && context.undecided.is_empty() || context.events.iter().any(is_stored) {
-            self.end_census(context);
-            *self = Self::default();
-            return;
+            return self.discard_census(context);
         }
         if context.now.confirmed_ms < self.census_due_ms {
             return;
@@ -136,6 +134,12 @@ impl WriteOffs {
         checkpoints.write_off_totals(context, days, resharing);
         self.end_census(context);
         Ok(())
+    }
+
+    /// Forgets the running census and the result of the previous one.
+    pub(super) fn discard_census(&mut self, context: &mut Context<'_>) {
+        self.end_census(context);
+        *self = Self::default();
     }
 
     fn end_census(&mut self, context: &mut Context<'_>) {

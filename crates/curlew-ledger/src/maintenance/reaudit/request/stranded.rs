@@ -2,9 +2,10 @@
 //! them from refused positions and statements, so the ledger queries the history.
 
 use curlew_messages::history_query::{HistoryQuery, PositionFilter};
+use curlew_messages::maintenance::PositionSet;
 use serde::{Deserialize, Serialize};
 
-use super::{Reaudit, ReauditTask};
+use super::{MAX_SKIPPED_SET_COUNT, Reaudit, ReauditTask, find_span};
 use crate::maintenance::Context;
 
 /// A prefix of the expired positions, whose payments are counted once for all re-audits.
@@ -42,7 +43,41 @@ impl ExpiredPrefix {
     }
 }
 
+/// The stored payments in `stranded_count`, whose holders may still return.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::maintenance::reaudit) struct StrandedPayments {
+    /// At most [`MAX_SKIPPED_SET_COUNT`] sets, oldest first.
+    sets: Vec<PositionSet>,
+    /// How many of the first sets are due for a retry.
+    due_count: usize,
+    /// Whether shares have returned since the latest retries became due.
+    pub(in crate::maintenance::reaudit) has_returned_shares: bool,
+}
+
 impl Reaudit {
+    /// Makes the next due set of stranded payments pending. Their ranges can overlap, so it waits until
+    /// there is no other task.
+    pub(in crate::maintenance::reaudit) fn retry_stranded(&mut self, context: &mut Context<'_>) {
+        if self.is_cancelled
+            || !self.is_finished()
+            || Some(self.rule_version().policy) != context.policy
+        {
+            return;
+        }
+        let StrandedPayments { sets, due_count, has_returned_shares } = &mut self.stranded;
+        if std::mem::take(has_returned_shares) {
+            *due_count = sets.len();
+        }
+        if *due_count > 0 {
+            *due_count -= 1;
+            let payments = sets.remove(0);
+            self.status.stranded_count -= payments.len() as u64;
+            let range = find_span(&payments).expect("no set is empty");
+            self.add_task(ReauditTask::new(range, Some(payments)));
+            self.emit_status(context);
+        }
+    }
+
     /// Adds the payments among the first skipped positions to `stranded_count`, once they are known.
     pub(in crate::maintenance::reaudit) fn count_stranded(&mut self, context: &mut Context<'_>) {
         let mut has_changed = false;
@@ -50,10 +85,13 @@ impl Reaudit {
             let query = HistoryQuery::new(PositionFilter::WithoutPayment, task.range.clone());
             let Some(others) = context.history_queries.poll_answer(query) else { break };
             let remainder = task.split_off(query.range().end);
-            self.status.stranded_count += match &task.details {
-                Some(positions) => positions.subtract(&others).len() as u64,
+            let payments = task.details.as_ref().map(|positions| positions.subtract(&others));
+            self.status.stranded_count += match &payments {
+                Some(payments) => payments.len() as u64,
                 None => task.len().saturating_sub(others.len() as u64),
             };
+            self.stranded.sets.extend(payments.filter(|it| !it.is_empty()));
+            self.stranded.sets.truncate(MAX_SKIPPED_SET_COUNT);
             self.skipped.pop_front();
             self.skipped.extend(remainder);
             has_changed = true;

@@ -90,6 +90,7 @@ impl super::Reaudit {
             multiplication_budget: old.multiplication_budget,
             skipped: Default::default(),
             first_preemption_ms: None,
+            stranded: Default::default(),
         }
     }
 }
