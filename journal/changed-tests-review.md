@@ -31,3 +31,18 @@ A model that wrote none of the changes compared each test with its earlier form.
 | `rounded_number_is_an_error_in_every_party_column` | Yes. The reader refused the repetition of an accepted payment. | Narrower: the test calls `validate` itself. The commands call it too, but no test shows that for these columns. |
 
 The other changes only removed `should_panic`, or followed a new field or variant. The system passes the four restored or tightened tests.
+
+## Later changes
+
+Another model, which wrote none of them, read those four edits and every change of an existing test or simulator check after b248264. It ran none.
+
+| test | was the old check wrong? | judgement |
+| --- | --- | --- |
+| `outliers_of_three_seconds_...` | Too loose. | Stricter: a sum of at most 3 implies the old bound on each of the same seeds. `CURLEW_SEED_COUNT` no longer extends it. |
+| `payment_is_not_lost_while_holders_...` | Too short. | Stricter. It only adds the 70 s. |
+| `resubmitted_payment_gets_its_verdict_...` | No. | As strict. Its body is that of the former expected failure. |
+| `old_disk_keeps_its_shares_...` | Too loose. | Stricter. It still skips a row of which no auditor has any share, except position 1. |
+| `assert_breach_is_timely` in `slow_links.rs` | Yes. It indexed an empty committee if no draw had happened after 7 s. | As strict: the bound, its start and the seeds are unchanged, and it waits only where it panicked. Such a seed crashes the member at the draw, which wastes less work than a late crash. |
+| `gateway_that_is_partitioned_from_three_firms_...`, `slow_ledger_node_delays_no_takeover_...` | No. | Former expected failures with the same inputs and assertions. The first now also checks the invariants. |
+| the simulator's `check_dealt_seats` | No. | As strict. It gets each frame of a gateway before the router, so it sees tunnelled deals too. |
+| `tunnels.rs`, `restart_auditor`, `retry_gets_its_receipt_before_...`, the consensus tests' `Specification` | No. | As strict. They follow a type or a field, or share a helper. |

@@ -1,0 +1,33 @@
+# Review of the arguments for unfixed bugs
+
+A model that wrote none of them tried to refute each argument, against the brief and the documents of release 0.2.0. It only read, so each fix below is an untested sketch with an estimated size.
+
+| case | result | reason or fix |
+| --- | --- | --- |
+| [A gateway that is killed within 2 s of an acceptance lacks the verdict in a stall.](bug-no-verdict-without-dealing-process.md) | **refuted** | The brief asks only for 4 reachable holders, and a flush costs only speed. In the gateway's `acceptance_relay.rs`, store each acceptance at once. Give the index a count of flushed writes, and let `payments.rs` report `accepted` only after that flush, or a recorded verdict. If only votes show the acceptance, report it once 4 are stored. About 120 lines; a stalled disk then delays answers in a ledger stall. |
+| [A breach takes over 60 s with outliers and a crash.](bug-late-daily-breach.md) | **open, with a fix to try** | One crashed auditor is within the promise. In the ledger's `checkpoint/mod.rs`, let `seal_window` run after a failed attempt, and plan the retry up to the new end if its policy is the same and it fixes or closes no date. About 60 lines. It saves one of three computations if the crash is in the first checkpoint. No fix covers every delay. |
+| [Ledger nodes see which payments were in flight to a removed member.](bug-placeholder-names-counterparty.md) | **refuted without faults** | A counterparty is not on the list of public data. The argument assumes that such a payment must be refused, but it overlaps the command, and may precede the removal. Let `membership/members.rs` announce the removal and stage it 15 s later. Gateways refuse new payments from the announcement on, and the command waits. About 150 lines. A payment that faults delay for longer has no fix. |
+| The owner's repeated `firm rotate-operator-key` exits with 1. | **refuted in part** | A killed command may be run again. If the local `roster` has the rotation, `commands/rotation.rs` can report it before connecting: about 20 lines. Otherwise there is no fix, since no node may accept the old key. Nothing is lost. |
+| A command with `--cluster` fails as the first firm retires. | outside, with a fix | `Session::connect` skips a retired firm's key unless it is the first. It can connect again with the other configurations: about 10 lines. |
+| [An advice's retry needs `restore-advices` after added processes restart.](bug-retry-after-resize.md) | outside, with a fix | Release 0.2.0 makes that restoration a step of adding a process. A row in the advice log could record that its only gap precedes the process's first start, so that it answers `Uninvolved` until it finds a loss: about 50 lines. Lost logs of a majority may have accepted another key, and have no fix. |
+| [A sole gateway without its disk and any ledger node lacks the verdict.](bug-no-verdict-without-dealing-process.md) | outside | An empty gateway is promised no answer before it has its member's log. |
+| [A served verdict is `unknown`.](bug-served-verdict-without-holders.md) | no fix | No reachable node can tell it from a verdict that was never computed. |
+| [Another payment repeats one of an earlier release.](bug-other-payment-counts-as-repetition.md) | no fix | Both left the same bytes, and the true repetition must succeed. |
+| [An earlier payment's advice verifies with another id.](bug-advice-with-altered-id.md) | no fix | Only the sender's key binds that id, and a verification may send nothing. |
+| [A proxy delays a statement without `as_of`](bug-delayed-statement-after-repetition.md), or [an early one](bug-refusal-without-attempt.md). | no fix | The copy equals a correction or a resubmission that release 0.2.0 prescribes. |
+| [An array's retry gets 409 after a crash.](bug-conflict-queues-part.md) | outside | The array was queued whole, the retry queues nothing, and a crash may lose pending payments. |
+| [Three accomplices forge a pass with 7 firms.](bug-forged-pass.md) | outside | Below 10 firms the bound is 2. |
+| [With 7 of 10 firms, one more stops all payments.](bug-forged-pass.md) | outside | Four firms are faulty, and acceptance is promised to need 7. |
+| [A member and 3 firms fail a true statement.](bug-unmarked-conservation-failure.md) | outside | The bound for daily verdicts is 2 firms. |
+| [A liar among 4 running holders costs 10 minutes.](bug-liar-among-five-holders.md) | no fix | Three honest shares must say nothing, so no correct verdict exists until a holder returns. |
+| [`e2fsck` deletes a file.](bug-power-loss-without-journal.md) | no fix | Without a journal, any program's deleted inode can share blocks with that file. The loss is real, and is repaired as promised. It is the only known issue without a test. |
+| [One party adds 650 GB of blocks a week.](bug-ledger-disk-filling.md) | no fix | A flood of valid payments is a busy member. No promise bounds the blocks. |
+| [A waiting `statement submit` replaces a later repetition.](bug-delayed-statement-after-repetition.md) | no bug | The commands overlap, so either order is valid, and each prints its true revision. A stopped command retries nothing. |
+| [A copy of a request that got 422 is accepted later.](bug-refusal-without-attempt.md) | no bug | Only `refused` is promised to hold for copies. The accepted copy had no answer, as after a 429 for its retry. |
+| [Withdrawn limits pass if a quorum repeats them after the upgrade.](bug-withdrawn-limits-repeated.md) | no fix | The state equals that of a quorum that approves them for the first time. |
+| [A revert of both advice logs and the counters, or a memory snapshot.](bug-lost-advice-counters.md) | outside | The promise excepts a snapshot of the running gateway. The first also equals a crash. |
+| [An earlier release lost advices, or fails closed at its upgrade.](bug-reverted-advice-log.md) | no fix | Its files are equal with and without the loss. |
+| A stolen gateway key allows a search. | no fix | A gateway with only its keys must recognize a repetition, which tests a guess. |
+| A member abandons draws. | no fix, rather than outside | The brief asks for unpredictable committees, but a member can always send a refused payment under a new id. |
+| A resumed gateway deals two seats; 3 firms test a discrepancy; an empty node needs a copied roster; `time` is 4 s early. | outside | Release 0.2.0 states each condition beside its promise. |
+| A quorum that is restored from `init` starts a second history. | no fix | Those are the files of a first start, and over `f` nodes have lost their disks. |
