@@ -24,3 +24,5 @@ An opening with the version byte of 0.2.0 gives another root, so nobody can stri
 Their advices still verify with any id, and no receiver can do better. The id entered their ledger record and their opening only through a PRF under the sender's key. Without that key, an advice whose id was
 changed from `a` to `b` is indistinguishable from the true advice of a payment `b`, which must verify. Asking the sender would show it the verification, and fail once it has left.
 A receipt names no id. See `known_issue_advice_of_an_earlier_release_with_another_payment_id_is_a_mismatch`.
+
+A model tester of this fix showed that an advice also verified with invented `message_references`. That is now a mismatch, and the same test failed without the check.

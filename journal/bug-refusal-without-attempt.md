@@ -41,3 +41,7 @@ a revision. `refusal_of_an_early_statement_without_as_of_is_final` and `early_st
 A copy that a TLS-terminating proxy sends on a new connection still becomes the *first* revision. It equals the resubmission that release 0.2.0 prescribes. Refusing both would fail the day of
 every program that follows those documents, while accepting both files the member's own only balances. So `"final": false` stays. See
 `known_issue_early_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_refused`.
+
+**Finds of a model tester of that fix.** The lasting refusal kept true balances that were once early from correcting a statement, so the day failed in plain use. That rule is removed, and
+`early_statement_on_a_later_connection_is_admitted_also_as_a_correction` now expects the opposite for a correction. A copy of a repeated early request also passed after a takeover on an idle ledger;
+it now gets 503 (`copy_of_a_repeated_early_statement_is_rejected_after_a_restart_on_an_idle_ledger`). Both tests failed before.

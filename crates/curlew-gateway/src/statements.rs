@@ -35,12 +35,8 @@ fn select_revision(
     let current = known.iter().rfind(|revision| !revision.is_refused);
     // The previous owner may have had a repetition at any time of that position.
     let claim = RequestTime { position: claim_position, clock_us: u64::MAX };
-    let precedes_confirmation = match current {
-        Some(_) => request.min < confirmed_position || request.min < claim,
-        None => {
-            was_early && (request.min < confirmed_position || request.min.position < claim_position)
-        }
-    };
+    let precedes_confirmation =
+        (current.is_some() || was_early) && request.min < confirmed_position.max(claim);
     if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
@@ -91,15 +87,15 @@ impl Gateway {
             let refusal_attempt = refusal.as_ref().map(|it| self.find_attempt(it)).transpose()?;
             let refusal_position = refusal_attempt.and_then(|it| Some(it?.ordering?.0));
             let filing = self.payments.calendar.get_filing(statement.settlement_date);
-            let early_position = refusal_position
-                .filter(|&it| filing.is_some_and(|filing| it < filing.first_position));
+            let was_early = refusal_position
+                .is_some_and(|it| filing.is_some_and(|filing| it < filing.first_position));
             let revision = match select_revision(
                 index,
                 &known,
                 request,
                 confirmed_position.unwrap_or_default(),
                 claim_position,
-                early_position.is_some(),
+                was_early,
             ) {
                 Ok(revision) => revision,
                 // A client retries this rejection, so that of any other statement takes precedence.
@@ -123,18 +119,12 @@ impl Gateway {
             }
             revisions.push(revision);
             let parts = self.tag_statement(statement, revision.number);
-            let as_of = match request.is_explicit {
-                true => request.min.position,
-                // Balances that were early stay so if they would replace a revision.
-                false => early_position
-                    .filter(|_| current.is_some_and(|it| it < revision.number))
-                    .unwrap_or(0),
-            };
+            let as_of = if request.is_explicit { request.min.position } else { 0 };
             transactions.extend(parts.map(|part| TaggedPayment { as_of, ..part }));
         }
         if let Some(rejection) = ambiguity {
             // The client's next request needs a greater position, also on an idle ledger.
-            if is_at_end {
+            if is_at_end || self.next_position() <= self.ownership.first_statement_position {
                 self.request_position(now_ms);
             }
             return Ok(Err(rejection));

@@ -121,6 +121,10 @@ fn validate_advice(
             .with_field("version")
             .into());
     }
+    if !payment.message_references.is_empty() {
+        let detail = "the payment does not open the commitment, which has no message_references";
+        return Err(Problem::new(ProblemKind::AdviceMismatch, detail).into());
+    }
     let directory = config.get_directory();
     let payment =
         payment.to_payment(&directory).map_err(|error| ApiError::from_payment_error(0, error))?;

@@ -335,23 +335,24 @@ fn retry_of_an_interrupted_correction_replaces_no_later_statement() {
 }
 
 #[test]
-fn early_statement_on_a_later_connection_is_admitted_unless_it_would_replace_a_revision() {
+fn early_statement_on_a_later_connection_is_admitted_also_as_a_correction() {
     for has_correction in [false, true] {
         let mut simulation = start_simulation(Config::new(0, 7));
         admit_statement(&mut simulation, 1, None).unwrap();
         // The client polls the day's status on this connection.
         let mut min = locate_request(&simulation, None).min;
         simulation.fix_totals(create_statement(1).settlement_date);
-        let mut expected = PaymentState::Pending;
         if has_correction {
             complete_statement(&mut simulation, 2);
             erase_gateway(&mut simulation);
             complete_payment(&mut simulation, MEMBER);
             min = locate_request(&simulation, None).min;
-            expected = PaymentState::Refused(RefusalReason::TotalsNotFixed);
         }
         let position = RequestPosition { min, ..locate_request(&simulation, None) };
-        assert_eq!(execute_statement(&mut simulation, 1, position).unwrap().states, [expected; 4]);
+        assert_eq!(
+            execute_statement(&mut simulation, 1, position).unwrap().states,
+            [PaymentState::Pending; 4]
+        );
         assert_eq!(complete_statement(&mut simulation, 1), u16::from(has_correction));
     }
 }
@@ -365,4 +366,18 @@ fn known_issue_early_statement_without_as_of_that_a_proxy_sends_on_a_new_connect
     let _ = admit_statement(&mut simulation, 1, None);
     simulation.run_for(2000);
     assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
+}
+
+#[test]
+fn copy_of_a_repeated_early_statement_is_rejected_after_a_restart_on_an_idle_ledger() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    admit_statement(&mut simulation, 1, None).unwrap();
+    let position = locate_request(&simulation, None);
+    execute_statement(&mut simulation, 1, position).unwrap();
+    erase_gateway(&mut simulation);
+    simulation.fix_totals(create_statement(1).settlement_date);
+    assert_eq!(
+        execute_statement(&mut simulation, 1, position),
+        Err(Rejection::AmbiguousStatement(0))
+    );
 }

@@ -141,6 +141,7 @@ fn advice_with_another_payment_id_is_a_mismatch() {
         for (field, value) in [
             ("payment_id", json!("b")),
             ("payment_id", json!("A")),
+            ("message_references", json!("R1")),
             ("creditor_agent", json!("D1")),
             ("other_identifiers", json!(["C1"])),
         ] {
