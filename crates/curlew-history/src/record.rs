@@ -64,7 +64,7 @@ pub enum Event {
     },
     /// A page of the listing of all members.
     Listing {
-        /// The member whose gateway answered.
+        /// The member whose gateway answered. An empty page may name the process instead, such as `m01-g2`.
         gateway: String,
         /// The request's `from`.
         from: u64,

@@ -98,7 +98,8 @@ impl AcceptedTransaction<'_> {
         let window = Interval { start_ms: time_ms - VERDICT_TIMEOUT_MS, end_ms: time_ms };
         let lifetime = Interval { start_ms: self.submitted_ms, end_ms: time_ms };
         // Only the sender's gateway counts the votes without the ledger.
-        let needs_ledger = gateway != self.member;
+        let needs_ledger =
+            gateway != self.member && !gateway.starts_with(&format!("{}-g", self.member));
         let mut unavailable = BTreeSet::new();
         for &(time, fault) in &facts.faults {
             match fault {

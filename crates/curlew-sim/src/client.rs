@@ -170,7 +170,9 @@ impl Simulation {
         let replica = self.choose_replica(gateway)?;
         // An immediate answer has no time for the read barrier, so this models its result.
         let page = self.read_page(replica, from, self.has_every_block(replica))?;
-        let gateway = self.network().get_name(NodeId::Gateway(gateway));
+        // Only a fault of the answering process excuses an empty page, so the history names that process.
+        let source = if page.next == from { replica } else { NodeId::Gateway(gateway) };
+        let gateway = self.network().get_name(source);
         self.record_event(HistoryEvent::Listing { gateway, from, page: page.clone() });
         Some(page)
     }

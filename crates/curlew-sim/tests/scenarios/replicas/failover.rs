@@ -202,3 +202,17 @@ fn last_process_ends_its_waits_in_an_isolation_and_not_in_a_ledger_stall() {
     simulation.run_for(1000);
     assert_eq!(simulation.count_interruptions(GATEWAY), 1);
 }
+
+#[test]
+fn empty_page_of_an_isolated_process_counts_as_no_late_verdict_of_the_others() {
+    let mut simulation = start_replicas();
+    let isolation = simulation.begin_fault(Fault::Isolation(REPLICAS[1..].into()));
+    let payment = submit_payment(&mut simulation, OTHER_MEMBER);
+    let position = wait_for_state(&mut simulation, payment, Wait::Verdict).get_position().unwrap();
+    simulation.run_for(61_000);
+    let pages =
+        Vec::from_iter((0..20).filter_map(|_| simulation.request_listing(MEMBER, position)));
+    assert!(pages.iter().any(|page| page.next == position));
+    simulation.end_fault(isolation);
+    assert_clean(simulation);
+}
