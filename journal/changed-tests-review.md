@@ -46,3 +46,5 @@ Another model, which wrote none of them, read those four edits and every change 
 | `gateway_that_is_partitioned_from_three_firms_...`, `slow_ledger_node_delays_no_takeover_...` | No. | Former expected failures with the same inputs and assertions. The first now also checks the invariants. |
 | the simulator's `check_dealt_seats` | No. | As strict. It gets each frame of a gateway before the router, so it sees tunnelled deals too. |
 | `tunnels.rs`, `restart_auditor`, `retry_gets_its_receipt_before_...`, the consensus tests' `Specification` | No. | As strict. They follow a type or a field, or share a helper. |
+| `early_statement_on_a_later_connection_is_admitted_...` | Yes. It required the refusal of a correction that release 0.2.0 documents. | Both cases still have an exact result. But it was the only check that a proxy's copy of an early statement replaces no correction, and no expected failure shows that case. |
+| `advice_with_another_payment_id_is_a_mismatch` | No. | Stricter: one more field. |
