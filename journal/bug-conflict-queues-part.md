@@ -29,6 +29,7 @@ array may have been rejected. `array_is_queued_atomically_although_an_owner_dies
 
 If the coordinator fails for longer, or a sole gateway crashes, the pending payments are lost and their ids are free. That is the documented effect of a crash on an array that was queued completely.
 The retry then equals a new array with an accepted and a conflicting payment, which must get 409. See `known_issue_array_is_queued_atomically_although_its_coordinator_and_an_owner_fail`.
+The same holds sooner if a restarted process reaches no holder of the lock: `known_issue_array_is_queued_atomically_although_no_reachable_process_has_its_lock`.
 None of these options was built:
 
 | option | why not |

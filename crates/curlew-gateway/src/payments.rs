@@ -216,12 +216,16 @@ impl Gateway {
             attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
                 && policy.eligibilities().iter().any(|it| !it.includes(date))
         };
-        let frees_id = |attempt: &Attempt| {
-            let reason = attempt.state.get_refusal_reason();
-            reason.is_some_and(|reason| !reason.is_transient() || may_be_ineligible(attempt))
+        let frees_id = |attempt: &Attempt| match attempt.state.get_refusal_reason() {
+            Some(reason) if !reason.is_transient() => Ok(true),
+            // Earlier releases wrote no row under the content tag, so other content would erase their refusal.
+            Some(_) if may_be_ineligible(attempt) => {
+                self.index_writer.index().get_payment(attempt.content_tag).map(|row| row.is_some())
+            }
+            _ => Ok(false),
         };
         match self.find_attempt(payment)? {
-            Some(other) if other.content_tag != payment.content_tag && frees_id(&other) => {
+            Some(other) if other.content_tag != payment.content_tag && frees_id(&other)? => {
                 let tags = payment.iter_content_tags(&self.keys);
                 let attempts = tags.map(|tag| self.find_transaction(tag, payment.payment.kind));
                 let attempts = attempts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();

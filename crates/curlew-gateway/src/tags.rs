@@ -103,9 +103,13 @@ impl TaggedPayment {
         matches_content([self.content_tag, self.base_content_tag], content_tag)
     }
 
-    /// Returns the content tag under each of `keys`.
+    /// Returns the content tag, and that of releases 0.1.0 and 0.2.0, under each of `keys`.
     pub(crate) fn iter_content_tags(&self, keys: &MemberKeys) -> impl Iterator<Item = Tag> {
-        keys.iter().map(|key| derive_content_tags(&**key, self.id_tag, &self.payment)[0])
+        keys.iter().flat_map(|key| {
+            let former_tag =
+                derive_content_tag(&**key, self.id_tag, &self.payment.to_canonical_bytes());
+            [derive_content_tags(&**key, self.id_tag, &self.payment)[0], former_tag]
+        })
     }
 
     /// Returns the key under which this content has `content_tag`, or `None` for other content.

@@ -262,6 +262,16 @@ impl Simulation {
         self.add_segments(&self.gateways[&NodeId::Gateway(member)].get_index())
     }
 
+    /// Removes the payment row under `tag` from the index of `member`'s first gateway, until its next crash.
+    pub fn remove_payment_row(&mut self, member: MemberId, tag: Tag) {
+        let store = &self.gateways[&NodeId::Gateway(member)].store;
+        store
+            .rows
+            .lock_rows()
+            .remove(&(Table::Payments, tag.0.to_vec()))
+            .expect("the index has a row under `tag`");
+    }
+
     /// Whether every gateway process of `member` admits payments.
     pub fn is_gateway_ready(&self, member: MemberId) -> bool {
         self.config.list_replicas(member).into_iter().all(|gateway| self.is_replica_ready(gateway))

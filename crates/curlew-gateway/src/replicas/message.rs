@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::advices::{AdviceResult, SealedTransaction};
 use super::failover::Heartbeat;
-use super::id_locks::{LockId, LockedTags};
+use super::id_locks::{LockId, LockedTags, RelayedLock};
 use crate::{Rejection, TaggedPayment};
 
 /// A decoded frame from another of the member's gateway processes.
@@ -80,6 +80,8 @@ pub(super) enum ReplicaMessage {
     Unlock(LockId),
     /// The request has failed, and a part of its array may be queued.
     AbandonLock(LockId),
+    /// From any process to one that has connected.
+    RelayLock(RelayedLock),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -151,7 +151,7 @@ impl Gateway {
             }
             ReplicaMessage::Reply { round, result } => self.handle_reply(sender, round, result),
             ReplicaMessage::Abort { round } => {
-                replicas.reservations.remove_round((sender, round));
+                replicas.drop_reservation((sender, round));
                 replicas
                     .grants
                     .end_grants((sender, round)..=(sender, round), RoundOutcome::Aborted);
@@ -165,6 +165,9 @@ impl Gateway {
             ReplicaMessage::Lock(id, tags) => replicas.id_locks.add_lock(sender, id, tags),
             ReplicaMessage::Unlock(id) => replicas.id_locks.remove_lock(id),
             ReplicaMessage::AbandonLock(id) => replicas.id_locks.abandon_lock(id),
+            // A peer's copy of this process's own lock may be outdated.
+            ReplicaMessage::RelayLock(lock) if lock.id.0 == self.nonce.0 => {}
+            ReplicaMessage::RelayLock(lock) => replicas.id_locks.add_relayed_lock(now_ms, lock),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
                 replicas.forwarded.apply_updates(sender, updates, &mut self.client_outputs);
@@ -335,7 +338,7 @@ impl Gateway {
     }
 
     fn reset_replica(&mut self, replica: ReplicaId) {
-        self.replicas.reservations.remove_coordinator(replica);
+        self.replicas.drop_coordinator_reservations(replica);
         self.replicas.id_locks.handle_link_reset(replica);
         self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), RoundOutcome::Unknown);
         self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);

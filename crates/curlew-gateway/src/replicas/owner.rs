@@ -9,8 +9,9 @@ use curlew_messages::shards::ReplicaId;
 use curlew_rules::TransactionKind;
 use foldhash::HashMap;
 
-use super::AdviceCommand;
+use super::id_locks::list_locked_tags;
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
+use super::{AdviceCommand, Replicas};
 use crate::payments::CheckedPayment;
 use crate::{Admission, Attempt, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
 
@@ -31,7 +32,7 @@ impl Reservations {
         self.rounds.entry(round).or_default().extend(payments);
     }
 
-    pub(super) fn remove_round(&mut self, round: (ReplicaId, u64)) -> Option<Vec<TaggedPayment>> {
+    fn remove_round(&mut self, round: (ReplicaId, u64)) -> Option<Vec<TaggedPayment>> {
         let payments = self.rounds.remove(&round)?;
         for payment in &payments {
             if let Entry::Occupied(mut entry) = self.contents.entry(payment.id_tag) {
@@ -44,17 +45,27 @@ impl Reservations {
         Some(payments)
     }
 
-    pub(super) fn remove_coordinator(&mut self, coordinator: ReplicaId) {
-        let rounds = self.rounds.keys().copied().filter(|round| round.0 == coordinator);
-        for round in Vec::from_iter(rounds) {
-            self.remove_round(round);
-        }
-    }
-
     fn has_other_content(&self, payment: &TaggedPayment) -> bool {
         self.contents
             .get(&payment.id_tag)
             .is_some_and(|(tag, _)| !payment.matches_content_tag(*tag))
+    }
+}
+
+impl Replicas {
+    /// Ends the reservation of `round`. Its ids stay with its content for as long as the array is locked.
+    pub(super) fn drop_reservation(&mut self, round @ (coordinator, _): (ReplicaId, u64)) {
+        if let Some(payments) = self.reservations.remove_round(round) {
+            self.id_locks.handle_dropped_reservation(coordinator, &list_locked_tags(&payments));
+        }
+    }
+
+    pub(super) fn drop_coordinator_reservations(&mut self, coordinator: ReplicaId) {
+        let rounds =
+            self.reservations.rounds.keys().copied().filter(|round| round.0 == coordinator);
+        for round in Vec::from_iter(rounds) {
+            self.drop_reservation(round);
+        }
     }
 }
 
@@ -83,7 +94,10 @@ impl Gateway {
             }
             Call::Commit => match self.replicas.reservations.remove_round(round) {
                 Some(payments) => {
-                    self.admit_forwarded(now_ms, coordinator, payments, usize::MAX)?
+                    let tags = list_locked_tags(&payments);
+                    self.admit_forwarded(now_ms, coordinator, payments, usize::MAX)?.inspect_err(
+                        |_| self.replicas.id_locks.handle_dropped_reservation(coordinator, &tags),
+                    )
                 }
                 None => Err(Denial::Deferred),
             },

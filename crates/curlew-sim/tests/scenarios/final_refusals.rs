@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use curlew_api::{PaymentState, RefusalReason, Wait};
-use curlew_gateway::{Request, Response, TaggedPayment};
+use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
 use curlew_indexer::GroupRow;
 use curlew_indexer::index::Table;
 use curlew_messages::codec;
@@ -16,7 +16,7 @@ use curlew_sim::{Config, FIRST_DATE, Simulation};
 
 use crate::idempotency::{
     admit_payment, create_record, drop_deals, erase_gateway, get_next_position, submit_once,
-    tag_payment,
+    tag_former_payment, tag_payment,
 };
 use crate::pruning::prune_blocks;
 use crate::support::*;
@@ -63,24 +63,46 @@ fn refusal_for_a_future_date_outlasts_the_window_and_other_content() {
     }
 }
 
-#[test]
-fn refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits() {
+/// Has a payment refused with the tags of `tag_attempt`, and then removes an unrelated member. Returns its record,
+/// and other content with its id.
+fn refuse_before_removal(
+    tag_attempt: fn(&Simulation, &PaymentRecord) -> TaggedPayment,
+) -> (Simulation, PaymentRecord, TaggedPayment) {
     let day_windows = Some(DayWindows::default());
     let mut simulation = start_simulation(Config { day_windows, ..Config::new(0, 7) });
     simulation.attest_time(WallTime::from_date(FIRST_DATE, 0));
     let counterparty = simulation.fixture().members.names()[2].clone();
     let record = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
     drop_deals(&mut simulation);
-    submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
+    let attempt = tag_attempt(&simulation, &record);
+    admit_payment(&mut simulation, attempt).unwrap();
     simulation.run_for(15_000);
     deliver_all_frames(&mut simulation);
     simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
     simulation.run_for(2000);
-    let payment = tag_payment(&simulation, &record);
     let settlement_date = SettlementDate(FIRST_DATE.0 + 99).to_string();
-    let other_content = tag_payment(&simulation, &PaymentRecord { settlement_date, ..record });
-    assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
-    simulation.run_for(1000);
+    let other_content =
+        tag_payment(&simulation, &PaymentRecord { settlement_date, ..record.clone() });
+    (simulation, record, other_content)
+}
+
+#[test]
+fn refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits() {
+    for tag_attempt in [tag_payment, tag_former_payment] {
+        let (mut simulation, record, other_content) = refuse_before_removal(tag_attempt);
+        let payment = tag_payment(&simulation, &record);
+        assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
+        simulation.run_for(1000);
+        assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+    }
+}
+
+#[test]
+fn removal_does_not_free_the_id_of_a_refusal_that_an_earlier_release_indexed() {
+    let (mut simulation, record, other_content) = refuse_before_removal(tag_former_payment);
+    simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
+    let payment = tag_payment(&simulation, &record);
+    assert_eq!(admit_payment(&mut simulation, other_content), Err(Rejection::Conflict(0)));
     assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
 }
 

@@ -32,6 +32,16 @@ pub fn tag_payment(simulation: &Simulation, record: &PaymentRecord) -> TaggedPay
     TaggedPayment::new(&fixture.network, &keys, &record.payment_id, payment.unwrap())
 }
 
+/// Returns `record` with the content tag that release 0.2.0 derives.
+pub fn tag_former_payment(simulation: &Simulation, record: &PaymentRecord) -> TaggedPayment {
+    let current = tag_payment(simulation, record);
+    let input = [&current.id_tag.0[..], &current.payment.to_canonical_bytes()].concat();
+    let keys = simulation.fixture().get_member_keys(MEMBER);
+    let content_tag = Tag::from_secret(&keys.current.derive_secret("gateway/content-tag", &input));
+    assert_ne!(content_tag, current.content_tag);
+    TaggedPayment { content_tag, ..current }
+}
+
 pub fn create_submission(simulation: &Simulation, records: &[&PaymentRecord]) -> Request {
     Request::SubmitPayments(records.iter().map(|record| tag_payment(simulation, record)).collect())
 }
@@ -107,14 +117,9 @@ fn payment_that_differs_in_any_screened_field_conflicts() {
 /// Returns a simulation that has accepted the returned payment under the content tag of release 0.2.0.
 fn accept_with_earlier_tag() -> (Simulation, PaymentRecord) {
     let mut simulation = start_simulation(Config::new(0, 7));
-    let (record, fixture) = (create_record(&simulation, "a"), simulation.fixture());
-    let current = tag_payment(&simulation, &record);
-    let input = [&current.id_tag.0[..], &current.payment.to_canonical_bytes()].concat();
-    let secret =
-        fixture.get_member_keys(MEMBER).current.derive_secret("gateway/content-tag", &input);
-    let content_tag = Tag::from_secret(&secret);
-    assert_ne!(content_tag, current.content_tag);
-    admit_payment(&mut simulation, TaggedPayment { content_tag, ..current }).unwrap();
+    let record = create_record(&simulation, "a");
+    let payment = tag_former_payment(&simulation, &record);
+    admit_payment(&mut simulation, payment).unwrap();
     simulation.run_for(2000);
     (simulation, record)
 }

@@ -176,6 +176,57 @@ fn array_is_queued_atomically_although_an_owner_dies_between_its_phases() {
     }
 }
 
+/// Submits other content under the id of `records[1]` to its owner for 8 s, ends the faults, and retries the array.
+fn assert_retry_is_admitted_after_conflict(
+    mut simulation: Simulation,
+    records: [PaymentRecord; 3],
+) {
+    let changed = PaymentRecord { amount: "1".into(), ..records[1].clone() };
+    for _ in 0..8 {
+        simulation.run_for(1000);
+        simulation.send_request(REPLICAS[1], create_submission(&simulation, &[&changed]));
+    }
+    assert!(count_accepted(&simulation) > 0);
+    simulation.end_all_faults();
+    simulation.run_for(3000);
+    assert_eq!(submit_once(&mut simulation, REPLICAS[0], &records.each_ref()).err(), None);
+    assert_eq!(heal_and_count_accepted(&mut simulation), 3);
+}
+
+#[test]
+fn array_is_queued_atomically_although_a_link_fails_between_its_phases() {
+    let mut simulation = start_replicas();
+    let records = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
+    simulation.send_request(REPLICAS[0], create_submission(&simulation, &records.each_ref()));
+    simulation.run_for(150);
+    // The commit is lost before the coordinator detects the failure.
+    simulation
+        .set_frame_filter(|sender, recipient, _| (sender, recipient) != (REPLICAS[0], REPLICAS[1]));
+    simulation.end_fault(pause);
+    simulation.run_for(150);
+    let peers = [list_ledger_nodes(&simulation), vec![REPLICAS[1]]].concat();
+    simulation.begin_fault(Fault::OneWayPartition(vec![REPLICAS[0]], peers.clone()));
+    simulation.begin_fault(Fault::OneWayPartition(peers, vec![REPLICAS[0]]));
+    deliver_all_frames(&mut simulation);
+    assert_retry_is_admitted_after_conflict(simulation, records);
+}
+
+#[test]
+fn array_is_queued_atomically_although_an_owner_restarts_without_its_coordinator() {
+    let mut simulation = start_replicas();
+    let records = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    let ledger_nodes = list_ledger_nodes(&simulation);
+    let partition = simulation.begin_fault(Fault::OneWayPartition(vec![REPLICAS[1]], ledger_nodes));
+    submit_once(&mut simulation, REPLICAS[0], &records.each_ref()).unwrap();
+    simulation.begin_fault(Fault::Isolation(vec![REPLICAS[0]]));
+    let crash = kill_replica(&mut simulation, REPLICAS[1]);
+    simulation.run_for(300);
+    simulation.end_fault(partition);
+    simulation.end_fault(crash);
+    assert_retry_is_admitted_after_conflict(simulation, records);
+}
+
 #[test]
 fn id_of_a_rejected_array_is_free_after_a_takeover() {
     let mut simulation = start_replicas();
@@ -191,14 +242,25 @@ fn id_of_a_rejected_array_is_free_after_a_takeover() {
     submit_once(&mut simulation, REPLICAS[2], &[&other_second]).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "a part of the rejected array is accepted")]
-fn known_issue_array_is_queued_atomically_although_its_coordinator_and_an_owner_fail() {
-    let (mut simulation, records, _) = interrupt_array_with_conflict(60_000, false);
+fn assert_rejected_array_has_no_accepted_part(pause_ms: u64, is_standby_restarted: bool) {
+    let (mut simulation, records, _) =
+        interrupt_array_with_conflict(pause_ms, is_standby_restarted);
     let accepted_count = heal_and_count_accepted(&mut simulation);
     let retry = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
     assert_eq!(retry, Err(Rejection::Conflict(1)));
     assert_eq!(accepted_count, 1, "a part of the rejected array is accepted");
+}
+
+#[test]
+#[should_panic(expected = "a part of the rejected array is accepted")]
+fn known_issue_array_is_queued_atomically_although_its_coordinator_and_an_owner_fail() {
+    assert_rejected_array_has_no_accepted_part(60_000, false);
+}
+
+#[test]
+#[should_panic(expected = "a part of the rejected array is accepted")]
+fn known_issue_array_is_queued_atomically_although_no_reachable_process_has_its_lock() {
+    assert_rejected_array_has_no_accepted_part(7000, true);
 }
 
 #[test]
