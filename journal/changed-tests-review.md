@@ -48,4 +48,4 @@ Another model, which wrote none of them, read those four edits and every change 
 | `tunnels.rs`, `restart_auditor`, `retry_gets_its_receipt_before_...`, the consensus tests' `Specification` | No. | As strict. They follow a type or a field, or share a helper. |
 | `early_statement_on_a_later_connection_is_admitted_...` | Yes. It required the refusal of a correction that release 0.2.0 documents. | Both cases still have an exact result. But it was the only check that a proxy's copy of an early statement replaces no correction, and no expected failure shows that case. |
 | `advice_with_another_payment_id_is_a_mismatch` | No. | Stricter: one more field. |
-| the simulator's record of an empty page | Yes. It attributed an isolated replica's page to the first process. | Weaker in one case. `is_due` in `timeliness.rs` recognizes the sender by the member's name, so a ledger stall now excuses the empty pages of the sender's other replicas. |
+| the simulator's record of an empty page | Yes. It attributed an isolated replica's page to the first process. | As strict. Only a fault of the answering process excuses the page, and a ledger stall excuses none of the sender's replicas. |
