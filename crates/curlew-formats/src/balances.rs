@@ -7,6 +7,7 @@ mod pages;
 mod period;
 mod signs;
 
+use std::collections::BTreeMap;
 use std::io::Read;
 
 pub use csv_reader::BALANCE_COLUMNS;
@@ -48,6 +49,9 @@ pub struct BalanceFile {
     /// The values of those columns that may mark a debit. A caller must not drop one, unless other data
     /// confirms the balances of its rows.
     pub possible_signs: Vec<PossibleSign>,
+    /// By column index and line, the short cells under a title such as `account_type`. They need no
+    /// confirmation, but other data may show that they are signs, so a conversion keeps them.
+    pub type_cells: BTreeMap<usize, BTreeMap<u64, String>>,
     /// Whether the file holds ISO 20022 messages, which name no member.
     pub is_camt053: bool,
     /// What a user should know about the file.
@@ -114,6 +118,8 @@ pub fn read_balances(
     }
     let ignored_columns = Vec::from_iter(columns.iter().map(|column| column.title.clone()));
     let has_negative_balance = rows.iter().any(|row| row.balances.iter().any(|&it| it < 0));
+    let type_cells = columns.iter_mut().map(|column| std::mem::take(&mut column.type_cells));
+    let type_cells = type_cells.enumerate().filter(|(_, cells)| !cells.is_empty()).collect();
     let possible_signs = (columns.into_iter().enumerate())
         .flat_map(|(index, column)| column.into_possible_signs(index, has_negative_balance))
         .collect();
@@ -140,6 +146,7 @@ pub fn read_balances(
         ambiguous_statements,
         ignored_columns,
         possible_signs,
+        type_cells,
         is_camt053,
         warnings,
     })

@@ -37,11 +37,13 @@ pub struct PaymentOrigin {
 }
 
 impl PaymentOrigin {
-    /// Whether a conversion to CSV must keep the former records. That of releases up to 0.2.0 removed the
-    /// padding of an id too, but kept a byte order mark and their reading of a message.
-    pub fn needs_former_fields(&self) -> bool {
-        self.former_records.iter().any(|record| {
-            !record.message_references.is_empty() || record.payment_id.starts_with(BYTE_ORDER_MARK)
+    /// Whether a conversion of `record` to CSV must keep the former records. That of releases up to 0.2.0
+    /// removed the padding of an id too, but kept a byte order mark and their reading of the other fields.
+    pub fn needs_former_fields(&self, record: &PaymentRecord) -> bool {
+        self.former_records.iter().any(|former| {
+            former.payment_id == record.payment_id
+                || !former.message_references.is_empty()
+                || former.payment_id.starts_with(BYTE_ORDER_MARK)
         })
     }
 }

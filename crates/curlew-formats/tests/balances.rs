@@ -133,6 +133,25 @@ fn short_cell_under_an_unknown_title_is_a_possible_sign() {
 }
 
 #[test]
+fn possible_sign_is_read_without_its_spreadsheet_escape() {
+    assert_eq!(list_possible_signs("factor", &["'-1"], 1), ["-1"]);
+}
+
+#[test]
+fn title_with_a_sign_word_and_an_attribute_has_possible_signs() {
+    for title in ["account_side", "Bank Side", "net_polarity"] {
+        assert_eq!(list_possible_signs(title, &["Wn"], 1), ["Wn"], "{title}");
+    }
+}
+
+#[test]
+fn turnover_or_weekday_is_no_possible_sign() {
+    for (title, cell) in [("sent", "0"), ("amount_received", "0"), ("weekday", "Mon")] {
+        assert_eq!(list_possible_signs(title, &[cell], 1), [""; 0], "{title}");
+    }
+}
+
+#[test]
 fn many_values_or_a_negative_balance_leave_only_debit_symbols_as_possible_signs() {
     assert_eq!(list_possible_signs("osasto", &["A", "B", "E", "F", "G", "D"], 1), ["D"]);
     assert_eq!(list_possible_signs("osasto", &["A", "D"], -1), ["D"]);

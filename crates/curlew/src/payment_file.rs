@@ -128,8 +128,10 @@ impl PaymentFile {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
         let (mut fingerprints, mut errors) = (Vec::new(), Vec::new());
-        let (mut chunks, parser) =
-            self.spawn_parser(|(row, origin)| (row, origin.needs_former_fields()))?;
+        let (mut chunks, parser) = self.spawn_parser(|(row, origin)| {
+            let needs_fields = origin.needs_former_fields(&row.1);
+            (row, needs_fields)
+        })?;
         let mut needs_former_fields = false;
         while errors.len() <= MAX_ERROR_COUNT
             && let Some(chunk) = chunks.recv().await

@@ -6,7 +6,9 @@ use super::BalanceRow;
 use super::signs::IgnoredColumn;
 use crate::InputError;
 use crate::source::Source;
-use crate::table::{AmountReader, DateReader, Header, Table, parse_currency_cell};
+use crate::table::{
+    AmountReader, DateReader, Header, Table, parse_currency_cell, unescape_spreadsheet_text,
+};
 
 /// The columns of a balance file.
 pub const BALANCE_COLUMNS: [&str; 5] =
@@ -39,7 +41,7 @@ pub(super) fn read_rows(
     let mut table = Table::new(source, header)?;
     while let Some(row) = table.read_row(|row| {
         for (index, column) in &mut ignored_columns {
-            column.observe_cell(row.line, row.get(*index))?;
+            column.observe_cell(row.line, unescape_spreadsheet_text(row.get(*index)))?;
         }
         parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)
     })? {

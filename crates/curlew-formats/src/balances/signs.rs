@@ -31,9 +31,9 @@ const ATTRIBUTE_STEMS: &str = "account approv bank branch cost department divisi
 /// Like [`ATTRIBUTE_STEMS`], for terms that also occur inside other words.
 const ATTRIBUTE_WORDS: [&str; 9] = ["bic", "by", "id", "line", "no", "nr", "number", "page", "row"];
 
-/// Under a title with one of these words, [`DEBIT_SYMBOLS`] and [`DASHES`] are signs.
-const SIGN_TITLE_WORDS: [&str; 7] =
-    ["type", "side", "sign", "polarity", "vz", "vorzeichen", "знак"];
+/// Under a title with `type` or one of these words, [`DEBIT_SYMBOLS`] and [`DASHES`] are signs. Unlike
+/// `type`, these take precedence over the other words of the title.
+const SIGN_TITLE_WORDS: [&str; 6] = ["side", "sign", "polarity", "vz", "vorzeichen", "знак"];
 
 /// The words beside a mark in a phrase such as `in debit` or `DR BAL`.
 const BALANCE_WORDS: [&str; 6] = ["balance", "bal", "saldo", "solde", "account", "in"];
@@ -48,7 +48,7 @@ const CREDIT_MARKS: &str = "+ c cr cdt crdt cred credit crédit credito crédito
 const STATUS_WORDS: &str = "active approved booked closed confirmed draft final na ok open posted \
     reconciled";
 
-const DESCRIPTION_WORDS: [&str; 27] = [
+const DESCRIPTION_WORDS: [&str; 33] = [
     "country",
     "product",
     "note",
@@ -76,6 +76,12 @@ const DESCRIPTION_WORDS: [&str; 27] = [
     "name",
     "bank",
     "branch",
+    "sent",
+    "received",
+    "inflow",
+    "outflow",
+    "turnover",
+    "weekday",
 ];
 
 const SIGN_COLUMN: &str = "the column seems to hold the sign of a balance; write a debit balance \
@@ -113,7 +119,7 @@ enum TitleKind {
 pub(super) struct IgnoredColumn {
     pub(super) title: String,
     kind: TitleKind,
-    /// Whether the title has one of [`SIGN_TITLE_WORDS`].
+    /// Whether the title has `type` or one of [`SIGN_TITLE_WORDS`].
     has_sign_word: bool,
     has_plus: bool,
     has_dash: bool,
@@ -121,6 +127,8 @@ pub(super) struct IgnoredColumn {
     marks: BTreeMap<String, (String, Vec<u64>)>,
     /// The number of distinct `marks` that are no debit symbols, up to one above the maximum.
     unknown_mark_count: usize,
+    /// By line, the cells with the syntax of a sign under a title such as `account_type`.
+    pub(super) type_cells: BTreeMap<u64, String>,
 }
 
 impl IgnoredColumn {
@@ -129,7 +137,11 @@ impl IgnoredColumn {
             return Err(InputError::new(SIGN_COLUMN).with_field(title));
         }
         let lowercase_title = title.to_lowercase();
-        let kind = if has_title_word(title, &DESCRIPTION_WORDS) {
+        let has_any_word =
+            |words: &[&str]| [title, &lowercase_title].iter().any(|it| has_title_word(it, words));
+        let kind = if has_any_word(&SIGN_TITLE_WORDS) {
+            TitleKind::Unknown
+        } else if has_title_word(title, &DESCRIPTION_WORDS) {
             TitleKind::Description
         } else if is_side_title(title) {
             TitleKind::Side
@@ -143,13 +155,12 @@ impl IgnoredColumn {
         Ok(Self {
             title: title.to_owned(),
             kind,
-            has_sign_word: [title, &lowercase_title]
-                .iter()
-                .any(|title| has_title_word(title, &SIGN_TITLE_WORDS)),
+            has_sign_word: has_any_word(&SIGN_TITLE_WORDS) || has_any_word(&["type"]),
             has_plus: false,
             has_dash: false,
             marks: BTreeMap::new(),
             unknown_mark_count: 0,
+            type_cells: BTreeMap::new(),
         })
     }
 
@@ -164,7 +175,12 @@ impl IgnoredColumn {
             _ if mark.is_empty() || is_any_of(CREDIT_MARKS) || is_any_of(STATUS_WORDS) => false,
             TitleKind::Description => false,
             TitleKind::Side => true,
-            TitleKind::Attribute => DEBIT_SYMBOLS.contains(&&*mark),
+            TitleKind::Attribute => {
+                if self.has_sign_word && has_sign_syntax(cell, &mark) {
+                    self.type_cells.insert(line, cell.to_owned());
+                }
+                DEBIT_SYMBOLS.contains(&&*mark)
+            }
             TitleKind::Unknown => has_sign_syntax(cell, &mark),
         };
         let is_sign =

@@ -49,6 +49,11 @@ static REMARK: LazyLock<Regex> = LazyLock::new(|| {
 static LEADING_CODE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^(?:No\. ?|№ ?)?(\S*\d\S*) (.+)").expect("valid pattern"));
 
+/// A family name, after an optional number or code, and the text without digits after its comma.
+static INVERTED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:\S*\d\S*\s+)?(\p{L}[^\d,:;(]*),\s*(\p{L}[^\d,;\[]*)").expect("valid pattern")
+});
+
 /// A shorter word before a name is an item number and no identifier.
 const MIN_CODE_LENGTH: usize = 6;
 
@@ -81,6 +86,8 @@ pub(super) struct LineValues {
     /// The family name beside one given name. It is listed without variants, since that one word may
     /// still be a remark.
     pub(super) family_name: Option<String>,
+    /// The names of the form `Family, Given` that precede a remark.
+    pub(super) inverted_names: Vec<String>,
 }
 
 /// Returns `line` up to its comment. In `Account # 123456`, `#` is part of the label.
@@ -100,11 +107,14 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let text = ATTACHED_NUMBER.replace(text.trim(), "$1");
     let mut result = split_value(&text);
     let aliases = NAME_SEPARATOR.split(&text).filter(|alias| *alias != text);
-    let aliases = aliases.map(|alias| alias.trim_matches([' ', ',', ':', ')']));
+    let aliases = Vec::from_iter(aliases.map(|alias| alias.trim_matches([' ', ',', ':', ')'])));
     // `BIC/123456` may be two values, or one account at the bank.
     let is_code = |part: &str| part != text && classify_identifier(part).is_some();
     let unjoined = text.split(['/', '=']).any(is_code).then(|| text.replace(['/', '='], " "));
-    for alias in aliases.chain(unjoined.as_deref()) {
+    // The text after a separator may be an address, so only known given names count there.
+    let persons = aliases.iter().filter_map(|alias| find_inverted_name(alias, true));
+    result.inverted_names.extend(persons);
+    for alias in aliases.into_iter().chain(unjoined.as_deref()) {
         if is_name(alias) || is_number(alias) {
             let LineValues { values, possible_values, .. } = split_value(alias);
             result.possible_values.extend(values.into_iter().chain(possible_values));
@@ -124,6 +134,7 @@ pub(super) fn split_line(line: &str) -> LineValues {
         .split_once(": ")
         .filter(|(label, _)| !label.contains(' ') || label.split(' ').any(is_name_label));
     for text in [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1)) {
+        result.inverted_names.extend(find_inverted_name(text, false));
         match find_name_before_remark(text) {
             Some((name, ", ")) if !name.contains(' ') => {
                 match text.split_once(", ").and_then(|(_, rest)| parse_given_names(rest)) {
@@ -144,6 +155,17 @@ pub(super) fn split_line(line: &str) -> LineValues {
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
     result.leading_word.take_if(|word| seen_values.contains(word));
     result
+}
+
+/// Returns `Family, Given` from the start of `text`, if other text accompanies it. With
+/// `requires_known_names`, or if `Family` is only a business term, `Given` must be known given names.
+fn find_inverted_name(text: &str, requires_known_names: bool) -> Option<String> {
+    let (_, [family_name, rest]) = INVERTED_NAME.captures(text)?.extract();
+    let given_names = remove_remark(REMARK.split(rest).next()?).trim_end();
+    let name = format!("{family_name}, {given_names}");
+    let may_be_person = parse_given_names(given_names).is_some()
+        || !(requires_known_names || (has_business_term(family_name) && !is_name(family_name)));
+    (may_be_person && name != text && is_name(&name)).then_some(name)
 }
 
 /// Returns the start of `text` if a remark may follow, and the start of that remark. The legal form in

@@ -49,7 +49,8 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
-        let LineValues { values, possible_values, leading_word, family_name } = split_line(text);
+        let LineValues { values, possible_values, leading_word, family_name, inverted_names } =
+            split_line(text);
         if values[0] != text {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
         }
@@ -59,8 +60,8 @@ impl ListBuilder {
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
-        if let Some(word) = leading_word {
-            self.add_keys(entry_index, &expand_listed_name(&word, EntryKind::Unknown));
+        for name in leading_word.iter().chain(&inverted_names) {
+            self.add_keys(entry_index, &expand_listed_name(name, EntryKind::Unknown));
         }
         if let Some(name) = family_name {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));

@@ -376,3 +376,35 @@ fn plain_list_loads_a_name_of_one_word_before_any_place_or_remark() {
         }
     }
 }
+
+#[test]
+fn person_with_the_family_name_first_is_listed_before_any_remark() {
+    let remarks = ", DOB 02 Jan 1970|, born 2 January 1970| DOB 1970-01-02| DOB: 02/01/1970| 02.01.1970|\
+        , Madrid, Spain|: fraud|  Spain|, passport AB1234567| (Spain), DOB 1970| 2 January 1970";
+    for (family_name, given_names) in [
+        ("Bosch", "Juan Carlos"),
+        ("Examplov", "Ivan Petrovich"),
+        ("RI", "Yong Chol"),
+        ("Stilt Plover", "Qusai"),
+    ] {
+        for prefix in ["", "3. ", "17 ", "Full name: "] {
+            for remark in remarks.split('|') {
+                let line = format!("{prefix}{family_name}, {given_names}{remark}");
+                let (list, name) =
+                    (read_list(&line).unwrap(), format!("{given_names} {family_name}"));
+                assert!(list.find_entry(&name).is_some(), "{line} has no entry");
+                let listed = format!("{name}|{family_name}, {given_names}");
+                assert_matches(&list, &listed, "Madrid|Spain|Madrid, Spain|Juan Carlos Snipe");
+            }
+        }
+    }
+    let list = read_list("Ivo Plover a.k.a. Bosch, Juan, DOB 1970").unwrap();
+    assert_matches(&list, "Juan Bosch", "Bosch GmbH");
+}
+
+#[test]
+#[should_panic(expected = "the given name first has no entry")]
+fn known_issue_family_name_with_an_article_matches_after_its_given_name() {
+    let list = read_list("Al Plover, Qusai").unwrap();
+    assert!(list.find_entry("Qusai Al Plover").is_some(), "the given name first has no entry");
+}

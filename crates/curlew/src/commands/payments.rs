@@ -150,7 +150,7 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
     while let Some(rows) = chunks.recv().await.transpose()? {
         file.ensure_unchanged()?;
         for ((line, record), origin) in rows {
-            let former_fields = match origin.needs_former_fields() {
+            let former_fields = match origin.needs_former_fields(&record) {
                 true => format_former_fields(&record, &origin.former_records),
                 false => String::new(),
             };

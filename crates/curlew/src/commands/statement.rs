@@ -319,9 +319,9 @@ fn read_file(file: &PaymentFile, member: Option<String>) -> anyhow::Result<Balan
 /// the output checks them.
 pub fn print_balances(file: &PaymentFile, format: Format) -> anyhow::Result<()> {
     let content = read_file(file, None)?;
-    let mut cells_by_column = BTreeMap::<_, BTreeMap<_, _>>::new();
+    let mut cells_by_column = content.type_cells;
     for sign in &content.possible_signs {
-        let cells = sign.lines.iter().map(|line| (line, sign.cell.as_str()));
+        let cells = sign.lines.iter().map(|&line| (line, sign.cell.clone()));
         cells_by_column.entry(sign.column_index).or_default().extend(cells);
     }
     let mut columns = BALANCE_COLUMNS.to_vec();
@@ -335,7 +335,8 @@ pub fn print_balances(file: &PaymentFile, format: Format) -> anyhow::Result<()> 
     }
     let mut writer = RowWriter::open_stdout(format, &columns)?;
     for (line, record) in &content.rows {
-        let signs = cells_by_column.values().map(|cells| cells.get(line).copied().into());
+        let signs =
+            cells_by_column.values().map(|cells| cells.get(line).map(String::as_str).into());
         writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(signs)))?;
     }
     Ok(writer.finish()?)

@@ -26,10 +26,15 @@ pub(super) struct SignCheck {
 }
 
 /// What the network's data shows about the signs of a row.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Evidence {
     /// The balances are correct as written, and both are credits.
     Credits,
+    /// The balances are correct as written, and only one is a credit.
+    OneCredit,
+    /// The totals agree with two equal credits and with two equal debits. `follows_debit` is whether the
+    /// latest filed closing balance is that debit.
+    ZeroNetFlow { follows_debit: bool },
     /// No ignored cell can change what is filed.
     Unaffected,
     /// The data agrees only with a negated balance.
@@ -40,6 +45,14 @@ enum Evidence {
 
 /// The lines and the balances of one member and date.
 type DayRows = BTreeMap<Currency, (Vec<u64>, [i128; 2])>;
+
+/// The evidence for one member, currency and date.
+struct RowEvidence {
+    lines: Vec<u64>,
+    date: SettlementDate,
+    balances: [i128; 2],
+    evidence: Evidence,
+}
 
 impl SignCheck {
     pub(super) fn new(content: &BalanceFile) -> Self {
@@ -68,13 +81,19 @@ impl SignCheck {
             }
             let title = &self.column_titles[*column_index];
             for line in lines {
-                if let Evidence::Inconclusive(reason) = evidence[line] {
-                    let cause = format!("the cell may be the sign of a balance, and {reason}");
-                    causes.insert((*line, title.clone()), cause);
-                }
+                let reason = match evidence[line] {
+                    Evidence::Inconclusive(reason) => reason,
+                    Evidence::ZeroNetFlow { follows_debit: false } => {
+                        "neither a net flow nor the previous closing balance shows that both are credits"
+                    }
+                    _ => continue,
+                };
+                let cause = format!("the cell may be the sign of a balance, and {reason}");
+                causes.insert((*line, title.clone()), cause);
             }
         }
-        for (&line, _) in evidence.iter().filter(|(_, it)| **it == Evidence::Negated) {
+        let negations = [Evidence::Negated, Evidence::ZeroNetFlow { follows_debit: true }];
+        for (&line, _) in evidence.iter().filter(|(_, it)| negations.contains(it)) {
             let cause = "an ignored column seems to hold the sign of a balance, since only a negated \
                 balance agrees with the member's totals or its previous closing balance";
             causes.insert((line, self.column_titles.join(", ")), cause.to_owned());
@@ -106,7 +125,8 @@ impl SignCheck {
             titles_by_line.extend(sign.lines.iter().map(|&line| (line, title)));
         }
         let requests = groups.into_iter().map(async |(member, days)| {
-            let (client, mut results) = (gateways.get_client(member)?, Vec::new());
+            let client = gateways.get_client(member)?;
+            let mut rows_by_currency = BTreeMap::<_, Vec<_>>::new();
             for (date, rows) in days {
                 let mut lines = rows.values().flat_map(|(lines, _)| lines);
                 let sign = lines.find_map(|line| titles_by_line.get_key_value(line));
@@ -128,13 +148,40 @@ impl SignCheck {
                     // submission reports any other error.
                     None => fetch_evidence().await.unwrap_or_default(),
                 };
-                for ((lines, _), evidence) in rows.values().zip(evidence) {
-                    results.extend(lines.iter().map(|&line| (line, evidence)));
+                for ((currency, (lines, balances)), evidence) in rows.into_iter().zip(evidence) {
+                    let row = RowEvidence { lines, date, balances, evidence };
+                    rows_by_currency.entry(currency).or_default().push(row);
+                }
+            }
+            let mut results = Vec::new();
+            for mut rows in rows_by_currency.into_values() {
+                propagate_credits(&mut rows);
+                for row in rows {
+                    results.extend(row.lines.iter().map(|&line| (line, row.evidence)));
                 }
             }
             anyhow::Ok(results)
         });
         Ok(try_join_all(requests).await?.into_iter().flatten().collect())
+    }
+}
+
+/// Confirms each row without a net flow that shares a balance with a confirmed neighbor. `rows` are those
+/// of one member and currency, in ascending order of date.
+fn propagate_credits(rows: &mut [RowEvidence]) {
+    let forward_pairs = (1..rows.len()).map(|index| (index - 1, index));
+    let backward_pairs = (1..rows.len()).rev().map(|index| (index, index - 1));
+    for (source, target) in forward_pairs.chain(backward_pairs) {
+        let Evidence::ZeroNetFlow { follows_debit } = rows[target].evidence else { continue };
+        let (earlier, later) = (&rows[source.min(target)], &rows[source.max(target)]);
+        // Between dates that are not consecutive, the filed debit may be the later statement.
+        let supersedes_debit = source < target && earlier.date.0 + 1 == later.date.0;
+        if matches!(rows[source].evidence, Evidence::Credits | Evidence::OneCredit)
+            && earlier.balances[1] == later.balances[0]
+            && (!follows_debit || supersedes_debit)
+        {
+            rows[target].evidence = Evidence::Credits;
+        }
     }
 }
 
@@ -172,6 +219,13 @@ async fn compare_rows(
             };
             return Ok(vec![evidence; rows.len()]);
         }
+        // The totals may be fixed before the submission, so the rows still need other evidence.
+        Err(error)
+            if error.get_problem().is_some_and(|it| it.kind == ProblemKind::TotalsNotFixed) =>
+        {
+            let reason = "the totals of the date are not fixed by a cut-off yet";
+            return Ok(vec![Evidence::Inconclusive(reason); rows.len()]);
+        }
         result => result?,
     };
     let negated_checks = client.check_statements(&negated_records).await?;
@@ -197,15 +251,40 @@ fn classify_row(
         false if changes.contains(&net_flow) => Evidence::Negated,
         false => Evidence::Inconclusive("the row disagrees with the member's totals"),
         true if is_unique && opening > 0 && closing > 0 => Evidence::Credits,
-        true if is_unique => Evidence::Unaffected,
-        true if negated_check.matches_previous_closing => Evidence::Negated,
-        true => Evidence::Inconclusive(
-            "neither a net flow nor the previous closing balance shows that both are credits",
-        ),
+        true if is_unique => Evidence::OneCredit,
+        true => Evidence::ZeroNetFlow { follows_debit: negated_check.matches_previous_closing },
     })
 }
 
 /// Returns the closing balance minus the expected one, in minor units. It may exceed the range of a balance.
 fn parse_discrepancy(check: &StatementCheck) -> anyhow::Result<i128> {
     Ok(check.discrepancy.replace('.', "").parse()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Evidence::{Credits, OneCredit, Unaffected, ZeroNetFlow};
+    use super::*;
+
+    #[test]
+    fn only_a_confirmed_neighbor_with_the_same_balance_confirms_a_row() {
+        let [idle, after_debit] = [false, true].map(|follows_debit| ZeroNetFlow { follows_debit });
+        for (rows, expected) in [
+            ([(1, [4, 5], Credits), (4, [5, 5], idle)], [Credits, Credits]),
+            ([(1, [5, 5], idle), (2, [5, 0], OneCredit)], [Credits, OneCredit]),
+            ([(1, [5, 6], Credits), (2, [5, 5], idle)], [Credits, idle]),
+            ([(1, [4, 5], Unaffected), (2, [5, 5], idle)], [Unaffected, idle]),
+            ([(1, [5, 5], idle), (2, [5, 5], idle)], [idle, idle]),
+            ([(1, [-5, 5], OneCredit), (2, [5, 5], after_debit)], [OneCredit, Credits]),
+            ([(1, [4, 5], Credits), (3, [5, 5], after_debit)], [Credits, after_debit]),
+            ([(1, [5, 5], after_debit), (2, [5, 6], Credits)], [after_debit, Credits]),
+        ] {
+            let mut actual = rows.map(|(day, balances, evidence)| {
+                let date = format!("2027-01-0{day}").parse().unwrap();
+                RowEvidence { lines: Vec::new(), date, balances, evidence }
+            });
+            propagate_credits(&mut actual);
+            assert_eq!(actual.map(|row| row.evidence), expected, "{rows:?}");
+        }
+    }
 }

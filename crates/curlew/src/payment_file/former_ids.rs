@@ -21,6 +21,8 @@ struct Candidate {
     /// The index of `former_record` among those of the payment.
     index: usize,
     former_record: PaymentRecord,
+    /// Whether `former_record` has the same member, and an id that differs only by escaped slashes.
+    has_equivalent_id: bool,
 }
 
 /// How much of a former record was accepted under its id.
@@ -47,7 +49,10 @@ impl PaymentFile {
         while let Some(Ok(payments)) = chunks.recv().await {
             let candidates = payments.into_iter().flat_map(|((_, record), origin)| {
                 origin.former_records.into_iter().enumerate().map(move |(index, former_record)| {
-                    Candidate { current_id: record.payment_id.clone(), index, former_record }
+                    let has_equivalent_id = former_record.member == record.member
+                        && former_record.payment_id == record.payment_id.replace("%2F", "/");
+                    let current_id = record.payment_id.clone();
+                    Candidate { current_id, index, former_record, has_equivalent_id }
                 })
             });
             let candidates = candidates.filter(|candidate| {
@@ -60,7 +65,7 @@ impl PaymentFile {
                 |it| &it.former_record.member,
                 check_candidates,
             );
-            for (Candidate { current_id, index, former_record }, agreement) in results.await? {
+            for (Candidate { current_id, index, former_record, .. }, agreement) in results.await? {
                 let ids = match agreement? {
                     Agreement::Complete => &mut former_ids,
                     // The gateway decides under the former id, so the payment is not accepted twice.
@@ -97,6 +102,17 @@ async fn check_candidates(
     let (former_lookups, current_lookups) =
         tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
     let first_revised_position = client.get_status().await?.first_revised_position;
+    let is_later = |lookup: &Result<PaymentLookup, Problem>| {
+        let position = lookup.as_ref().ok().and_then(|it| it.result.state.get_position());
+        position.zip(first_revised_position).is_some_and(|(it, first)| it >= first)
+    };
+    // Other content under such an id from before the upgrade is a conflict, as it was then.
+    let requires_former_id = Vec::from_iter(
+        candidates
+            .iter()
+            .zip(&former_lookups)
+            .map(|(it, former)| it.has_equivalent_id && !is_later(former)),
+    );
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
     let acceptances = lookups.map(|((former, current), candidate)| {
         let has_new_id = candidate.current_id != candidate.former_record.payment_id;
@@ -106,9 +122,7 @@ async fn check_candidates(
             true => Ok(!is_accepted(current)? && is_accepted(former.and_then(require_decision))?),
             // Under the same id, a later payment that lacks a field is a conflict.
             false => {
-                let position = former.as_ref().ok().and_then(|it| it.result.state.get_position());
-                let is_later =
-                    position.zip(first_revised_position).is_some_and(|(it, first)| it >= first);
+                let is_later = is_later(&former);
                 Ok(is_accepted(former)? && !is_later)
             }
         }
@@ -118,15 +132,20 @@ async fn check_candidates(
     }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))
-            .zip(&mut results)
-            .filter(|(_, result)| matches!(result, Ok(Agreement::Complete)))
+            .zip(results.iter_mut().zip(requires_former_id))
+            .filter(|(_, (result, _))| matches!(result, Ok(Agreement::Complete)))
             .unzip();
     if !records.is_empty() {
         let query = AdviceQuery { compact: true };
         let comparisons =
             compare_contents(&records, async |it| client.create_advices(it, &query).await);
-        for (result, comparison) in known_results.into_iter().zip(comparisons.await?) {
-            *result = comparison;
+        for ((result, requires_former_id), comparison) in
+            known_results.into_iter().zip(comparisons.await?)
+        {
+            *result = match comparison {
+                Ok(Agreement::None) if requires_former_id => Ok(Agreement::Partial),
+                comparison => comparison,
+            };
         }
     }
     Ok(results)

@@ -108,7 +108,7 @@ fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
         cluster.run_command("statement submit signs.csv")
     };
     let expected_error = ["line 2: strona: the cell may be the sign"];
-    for mark in ["Wn", "Winien", "-", "D", "S"] {
+    for mark in ["Wn", "Winien", "-", "D", "S", "-1"] {
         submit_rows(&format!("m03,EUR,2027-01-08,5,5,{mark}")).expect_error(&expected_error);
         let table = cluster.run_offline("validate signs.csv --output csv").expect_success();
         cluster.write_file("converted.csv", table);
@@ -127,6 +127,26 @@ fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
     submit_rows(&format!("{rows}-")).expect_error(&expected_error);
     let rows = submit_rows(&format!("{rows}Ma")).expect_rows();
     assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
+
+    // The previous closing balance also refutes a mark under an attribute's title after a conversion.
+    let type_header = header.replace("strona", "account_type");
+    cluster.write_file("types.csv", format!("{type_header}\nm03,EUR,2027-01-09,5,5,Wn"));
+    let table = cluster.run_offline("validate types.csv --output csv").expect_success();
+    cluster.write_file("converted.csv", table);
+    cluster.run_command("statement submit converted.csv").expect_error(&["line 2: account_type: "]);
+
+    // A confirmed row of the file determines the opening balance of the next date.
+    let rows = "m02,EUR,2027-01-08,6,7,A\nm02,EUR,2027-01-09";
+    submit_rows(&format!("{rows},8,8,B")).expect_error(&["line 3: strona: "]);
+    let rows = submit_rows(&format!("{rows},7,7,B")).expect_rows();
+    assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
+
+    // A date that is not cut off does not block a confirmed row with the same cell.
+    let rows = "m01,EUR,2027-01-08,5,4,Nostro\nm01,EUR,2027-01-10,4,4,Nostro";
+    cluster.write_file("signs.csv", format!("{header}\n{rows}"));
+    let command = "statement submit signs.csv --config cluster/clients/m01.toml --output json";
+    let rows = cluster.run_offline(command).expect_rows();
+    assert_eq!(select_columns(&rows, &["status"]), [["accepted"], ["refused"]]);
 
     // A column that cannot hold a sign needs no totals.
     cluster.run_command("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 m01").expect_success();

@@ -1,4 +1,4 @@
-//! ISO 20022 messages that `validate` converts to CSV on both sides of the upgrade.
+//! Payment files that `validate` converts to CSV on both sides of the upgrade.
 
 use serde_json::Value;
 
@@ -57,4 +57,38 @@ fn converted_payment_with_an_escaped_id_keeps_its_position() {
         cluster.run_command("submit split.csv --wait").expect_rows()
     });
     assert_eq!(select_columns(&actual, &columns), select_columns(&expected, &columns));
+}
+
+#[test]
+fn converted_recipient_repeats_and_a_corrected_message_conflicts() {
+    let (cluster, _ports) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "former");
+    cluster.run_command("cluster up").expect_success();
+    let submit_conversion = |arguments: &str| {
+        let table = cluster.run_offline(&format!("validate {arguments} --output csv"));
+        cluster.write_file("converted.csv", table.expect_success());
+        cluster.run_command("submit converted.csv")
+    };
+    let codes = format!("--member-codes {DIRECTORY}/members.csv");
+    let rows = submit_conversion(&format!("{DIRECTORY}/payments.xml {codes}")).expect_rows();
+
+    // Release 0.2.0 ignored `ship_to`, so it read this row as the fixture's third payment.
+    let table = std::fs::read_to_string(cluster.get_path("converted.csv")).unwrap();
+    let [header, row] = [0, 3].map(|index| {
+        let cells = table.lines().nth(index).unwrap().split(',');
+        Vec::from_iter(cells.take(curlew_formats::PAYMENT_COLUMNS.len())).join(",")
+    });
+    cluster.write_file("recipient.csv", format!("{header},ship_to\n{row},Hamburg"));
+    assert_eq!(
+        submit_conversion("recipient.csv").expect_rows()[0]["position"],
+        rows[2]["position"]
+    );
+
+    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
+    let message = text.split_inclusive("</FIToFICstmrCdtTrf>").nth(1).unwrap();
+    for (original, correction) in [("20.00", "21.00"), ("2027-01-07", "2027-01-08")] {
+        cluster.write_file("corrected.xml", message.replace(original, correction));
+        let arguments = format!("corrected.xml {codes}");
+        cluster.run_command(&format!("submit {arguments}")).expect_error(&["other content"]);
+        submit_conversion(&arguments).expect_error(&["other content"]);
+    }
 }
