@@ -104,3 +104,13 @@ Each began as soon as `cluster up` returned. None had a wrong verdict, or a refu
 | 2 | 663a94b3 | 101.6 | 167.2 | 918 |
 | 3 | 1e45bee | 73.7 | 109.3 | 772 |
 | 3 | 663a94b3 | 98.1 | 157.4 | 853 |
+
+## At 6266e52f
+
+The same method, on another machine with 32 cores. Every run gave all 800,000 verdicts. The first run of 1e45bee waited for its virtual CPUs 7.5% of the time, and the others under 1%.
+
+| 3 alternating runs | 1e45bee | 6266e52f |
+| --- | --- | --- |
+| verdict p50, ms | 112.4, 78.1, 77.6 | 108.6, 104.6, 104.8 |
+| verdict p99, ms | 664.6, 131.6, 119.0 | 341.5, 212.6, 211.2 |
+| CPU per payment, µs | 1,016, 851, 855 | 968, 955, 958 |
