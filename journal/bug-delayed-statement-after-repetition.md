@@ -33,7 +33,7 @@ Two existing tests had a correction queued beside an undecided revision, which i
 **Still open.** A proxy that terminates TLS can forward an abandoned request A on a new connection, after the correction B. The gateway then receives exactly what it receives
 from a client that files B and corrects it to A, which release 0.2.0 documents. See `known_issue_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_outdated`.
 
-That release also told clients to send corrections one at a time. A client that gets the result of A before it sends B is safe behind any proxy, since A is then a revision or a recorded refusal.
+That release also told clients to send corrections one at a time. A client that gets the result of A before it sends B is safe behind any proxy if A became a revision, but not if it was refused as early.
 Otherwise the two requests are concurrent, and no promise orders them.
 
 | option | why not |

@@ -8,9 +8,8 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | fixed | The linked file or the test shows it. Those records were read, and their scripts were not run again. |
 | refuted | It does not happen. |
 | outside | It happens, and is outside every promise of the brief and of that release's documents. |
+| no fix | It happens, and a [reviewer](no-fix-review.md) found no way to prevent it. |
 | open | It is not settled. "Known issue" means that the README lists it, with an expected-failure test. |
-
-No row counts as having no fix: each such argument holds only for the present proof system or protocol.
 
 | source | item | result | evidence |
 | --- | --- | --- | --- |
@@ -41,13 +40,13 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D21, D40 | Over `f` faulty ledger nodes stop the ledger or its pruning. | outside | The bound is `f`. |
 | D22, A24 | A ledger node's rollback that no peer remembers lets it vote twice. | outside | It is one of the `f` faults. |
 | D23, A15 | Ledger nodes that all restarted empty began a second history. | fixed | [second history](bug-second-history.md) |
-| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
+| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | [Fixed](bug-no-verdict-without-dealing-process.md), except for a known issue of a sole gateway that reaches no ledger node. |
 | D25, M14, A19 | A slow liar delayed a breach to 68 s on an upgraded network. | fixed | [late daily breach](bug-late-daily-breach.md) |
 | D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | outside | Four holders are then faulty. Known issue; [liar among five holders](bug-liar-among-five-holders.md) has the argument. |
 | D26, M4 | A member and 3 accomplices forged a pass with 8 or 9 firms. | fixed | [forged pass](bug-forged-pass.md) |
 | D26 | The same with 7 firms. | outside | Below 10 firms the promise is 2 accomplices. Known issue; the file of the previous row has the argument. |
 | D27, A9 | Three of fewer than 10 firms can forge blocks. | outside | They exceed `f`. |
-| D28, A3 | One party can fill the ledger's disks. | fixed | Quotas bound it, and a test checks the bound. No promise limits the space of blocks; [ledger disk filling](bug-ledger-disk-filling.md) |
+| D28, A3 | One party can fill the ledger's disks. | no fix | Quotas bound it, and a test checks the bound. No promise limits the space of blocks; [ledger disk filling](bug-ledger-disk-filling.md) |
 | D29, M12 | A forgotten or truncated sanctions list took effect. | fixed | [unconfirmed delisting](bug-unconfirmed-delisting.md) |
 | D30, M10 | Typing errors, transliterations and short numbers pass the screening. | outside | Only the documented variants are promised. |
 | D31, M26 | About 0.1% of ordinary names match, and an exemption clears every party with its key. | outside | Matching is documented by key, without a promised rate. |
@@ -84,7 +83,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | M18 | A step to 400,000 payments a second congests the network for 80 s. | outside | That is 20 times the peak. |
 | M19 | The ledger stops for up to 7 s when a node resumes while `f` others are killed. | outside | It resumes well within the 60 s. The cause is still a guess. |
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |
-| M24, A26 | Four firms, or a member that abandons draws, can influence committees. | outside | Four firms exceed the bound of 3. Each draw is unpredictable. A member that withholds deals looks like a partitioned one, whose payment must be refused and may be retried. It chooses only for its own payments, and verdicts hold for a chosen committee. |
+| M24, A26 | Four firms, or a member that abandons draws, can influence committees. | no fix | Four firms exceed the bound of 3. Each draw is unpredictable. A member that withholds deals looks like a partitioned one, whose payment must be refused and may be retried. It chooses only for its own payments, and verdicts hold for a chosen committee. |
 | M25 | A camt.053 of two days was filed as one. | fixed | [two day statement](bug-two-day-statement.md) |
 | M29 | Gateways that were cut off from 3 firms refused some payments. | fixed | [partitioned gateway refuses](bug-partitioned-gateway-refuses.md) |
 | M30 | A member that abandons draws keeps listings up to 3 s behind. | outside | Within the 60 s. |
@@ -135,7 +134,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | lead | A sanctions approval from 0.1.0 does not combine with later ones. | outside | The upgrade now voids all pending approvals ([superseded approvals](bug-superseded-approvals.md)). |
 | lead | `day cut-off` named a wrong cause at 224 owed statements. | fixed | [late daily breach](bug-late-daily-breach.md) |
 | lead | The page counted one position too many, named no time zone, and offered firms a payment id. | fixed | From reading `custody.js`, `format.js` and `lookup.js`. |
-| lead | Never run by those testers: erasure, over 2^20 positions under faults, and `init` with `--config` rotations. | **open** | Not tried here. |
+| lead | Never run by those testers: erasure, over 2^20 positions under faults, and `init` with `--config` rotations. | fixed | Later testers ran them, and each find has its file. |
 | review a | `auditor replace` inferred a replacement from the joiner alone. | fixed | [unmade roster change](bug-unmade-roster-change.md) |
 | review a | A partitioned gateway served old re-audits, daily verdicts, policies, holders and totals. | fixed | [stale gateway reads](bug-stale-gateway-reads.md) |
 | review a | One node's status ended a `--wait`, or skipped an approval. | fixed | [false ledger status](bug-false-ledger-status.md) |

@@ -7,6 +7,12 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
+| jobs | With two withholders, a step closed early and an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
+| jobs | A checkpoint compares exposures before it has verified the totals, and opens them afterwards. No second reader has checked that for privacy. | its author |
+| jobs | Losses that stay on record for stranded rows make partial claims credible, so liars may inflate a campaign's `stranded_count`. With 4 of 7 auditors down, censuses are slow. | reading; one run |
+| replicas | A wait can end before `timeout_ms` without a fault of its process. Two replicas that are isolated together seem to hold their clients' waits. | 6 responses; the simulator |
+| replicas | An array got 409 with a part accepted, without a fault of its coordinator. Relayed locks may have fixed it. | 1 of 14,447 arrays; 0 of 19,249 since |
+| files | A payment of an earlier release with a rounded `payment_id` is refused even as a repetition. | its author |
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
@@ -15,7 +21,5 @@ Changed tests that a second reader judged weaker, or has not read; the others ar
 | test | change |
 | --- | --- |
 | `liar_gets_few_findings_recorded_...` | Weaker: it allows 121 records a minute instead of 8, since each loss is recorded at once. It limits repairs to 7. [The earlier bound cannot return](bug-repeated-loss-recorded-late.md). |
-| `screening/mixed_text.rs` | Weaker: `GONZALEZ Pedro` no longer matches `GONZALEZXXX`. |
 | two tests of delayed statements | They expect a rejection that the Rust client retries. |
 | `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
-| `balances.rs`, `totals.rs` | The rows with `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |

@@ -381,3 +381,19 @@ fn copy_of_a_repeated_early_statement_is_rejected_after_a_restart_on_an_idle_led
         Err(Rejection::AmbiguousStatement(0))
     );
 }
+
+#[test]
+#[should_panic(expected = "a copy of the refused statement replaces its correction")]
+fn known_issue_early_statement_without_as_of_that_a_proxy_sends_again_replaces_no_correction() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    admit_statement(&mut simulation, 1, None).unwrap();
+    simulation.fix_totals(create_statement(1).settlement_date);
+    complete_statement(&mut simulation, 2);
+    let _ = admit_statement(&mut simulation, 1, None);
+    simulation.run_for(2000);
+    assert_eq!(
+        count_accepted(&simulation),
+        4,
+        "a copy of the refused statement replaces its correction"
+    );
+}
