@@ -73,7 +73,7 @@ pub async fn run_statement_command(
     if dry_run {
         let content = read_file(&file, member)?;
         let sign_check = SignCheck::new(&content);
-        let groups = read_groups(&gateways, &file, content).await?;
+        let groups = read_groups(&gateways, &file, content, timeout).await?;
         print_checks(&gateways, groups, timeout, format).await?;
         if let Err(error) = sign_check.check_signs(&gateways, &file, timeout).await {
             print_notice!("warning: a submission would fail: {error:#}");
@@ -123,7 +123,7 @@ pub async fn submit_file(
     let mut content = read_file(file, member)?;
     let ambiguous_statements = std::mem::take(&mut content.ambiguous_statements);
     let sign_check = SignCheck::new(&content);
-    let groups = read_groups(gateways, file, content).await?;
+    let groups = read_groups(gateways, file, content, timeout).await?;
     let records = groups.values().flat_map(|(_, records)| records);
     cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
     check_ambiguous_statements(gateways, file, ambiguous_statements, timeout).await?;
@@ -230,8 +230,10 @@ async fn read_groups(
     gateways: &Gateways,
     file: &PaymentFile,
     BalanceFile { mut statements, idle_statements, is_camt053, .. }: BalanceFile,
+    timeout: Duration,
 ) -> anyhow::Result<Groups> {
-    let owed_statements = select_owed_statements(gateways, idle_statements).await?;
+    let select_statements = async || select_owed_statements(gateways, &idle_statements).await;
+    let owed_statements = retry_request(timeout, select_statements).await?;
     if !owed_statements.is_empty() {
         statements.extend(owed_statements);
         statements.sort_by_cached_key(|(line, record)| (*line, record.settlement_date.clone()));
@@ -257,13 +259,17 @@ async fn cut_off_local_dates(
     timeout: Duration,
 ) -> anyhow::Result<()> {
     // Fails at once with a hint if no gateway responds.
-    let reader = gateways.select_reader().await?;
+    gateways.select_reader().await?;
     let Some(cluster) = gateways.cluster() else { return Ok(()) };
     // Concurrent commands would close each other's connections, since they use one operator key.
     let _lock = lock_file(&cluster.layout().0.join("cut-off.lock")).await?;
     let (mut operators, mut cut_off_count) = (None, 0);
     for date in dates {
-        let status = reader.get_day_report(date, &DayQuery::default()).await?.status;
+        let read_status = async || {
+            let reader = gateways.select_reader().await?;
+            Ok(reader.get_day_report(date, &DayQuery::default()).await?.status)
+        };
+        let status = retry_request(timeout, read_status).await?;
         if !matches!(status, DayStatus::Open | DayStatus::CutOff) {
             continue;
         }

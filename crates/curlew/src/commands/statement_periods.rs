@@ -10,6 +10,7 @@ use curlew_rules::{Currency, DayStatus, SettlementDate, StatementRecord};
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
 use crate::payment_file::{PaymentFile, fail_on_errors};
+use crate::submit::retry_request;
 
 /// A statement and the line on which it starts.
 type Row = (u64, StatementRecord);
@@ -17,7 +18,7 @@ type Row = (u64, StatementRecord);
 /// Returns the `idle_statements` whose date needs a statement in their currency.
 pub(super) async fn select_owed_statements(
     gateways: &Gateways,
-    idle_statements: Vec<Row>,
+    idle_statements: &[Row],
 ) -> anyhow::Result<Vec<Row>> {
     let mut rows_by_date = BTreeMap::<SettlementDate, Vec<_>>::new();
     for row in idle_statements {
@@ -39,7 +40,7 @@ pub(super) async fn select_owed_statements(
             (report.statement_currencies.as_ref())
                 .map_or(takes_statements, |it| it.contains(currency))
         });
-        owed_rows.extend(rows.into_iter().map(|(_, row)| row));
+        owed_rows.extend(rows.into_iter().map(|(_, row)| row.clone()));
     }
     Ok(owed_rows)
 }
@@ -57,8 +58,12 @@ pub(super) async fn check_ambiguous_statements(
         let client = gateways.get_client(gateways.find_member(&record.member)?)?;
         let date = record.settlement_date.parse()?;
         wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
-        let checks = client.check_statements(&[record]).await?;
-        if !checks.iter().all(|it| it.matches_totals) && has_payment(client, earlier_date).await? {
+        let may_include_earlier_date = async || {
+            let checks = client.check_statements(std::slice::from_ref(&record)).await?;
+            Ok(!checks.iter().all(|it| it.matches_totals)
+                && has_payment(client, earlier_date).await?)
+        };
+        if retry_request(timeout, may_include_earlier_date).await? {
             let cause = format!(
                 "Stmt: the statement's period is ambiguous: it disagrees with the totals of {date} and \
                  may include {earlier_date}; expected FrToDt, or the balances of each day as CSV"

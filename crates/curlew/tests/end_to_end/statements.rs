@@ -90,3 +90,37 @@ fn dry_run_does_not_wait_for_the_end_of_a_ledger_stall() {
     let _process = BackgroundProcess::spawn(&mut cluster.build_command(arguments), &path);
     wait_until("the check is printed", || std::fs::read_to_string(&path).ok()?.find("EUR"));
 }
+
+#[test]
+fn submission_outlasts_a_ledger_stall_in_each_of_its_reads() {
+    let cluster = TestCluster::start(1);
+    cluster.write_balances("balances.csv", &["m01,EUR,2027-01-07,0,0"]);
+    // The days between the two balances are read to find the statements that the member owes.
+    let balances = [("OPBD", 1), ("CLBD", 4)].map(|(code, day)| {
+        format!(
+            "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>0</Amt>
+            <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-0{day}</Dt></Dt></Bal>"
+        )
+    });
+    let text = format!("<BkToCstmrStmt><Stmt>{}</Stmt></BkToCstmrStmt>", balances.concat());
+    cluster.write_file("statement.xml", text);
+    let nodes = "f05-ledger f06-ledger f07-ledger";
+    cluster.run_command(&format!("cluster stop {nodes}")).expect_success();
+    let read_file = |name: &str| std::fs::read_to_string(cluster.get_path(name)).unwrap();
+    let cases = [("csv", "balances.csv"), ("xml", "statement.xml --member m02")];
+    let processes = cases.map(|(name, arguments)| {
+        let mut command = cluster.build_cluster_command(&format!("statement submit {arguments}"));
+        command.stderr(std::fs::File::create(cluster.get_path(&format!("{name}.err"))).unwrap());
+        (name, BackgroundProcess::spawn(&mut command, &cluster.get_path(&format!("{name}.out"))))
+    });
+    for (name, _) in &processes {
+        let stderr = wait_until("the command reports the stall", || {
+            Some(read_file(&format!("{name}.err"))).filter(|text| text.contains("no quorum"))
+        });
+        assert!(stderr.contains("waiting for up to"), "{name}: {stderr}");
+    }
+    cluster.run_command(&format!("cluster start {nodes}")).expect_success();
+    for (name, _) in &processes {
+        wait_until("it is accepted", || read_file(&format!("{name}.out")).find("accepted"));
+    }
+}
