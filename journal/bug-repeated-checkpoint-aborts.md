@@ -9,4 +9,4 @@ In the one that was traced, all 7 members abort because the firms' runs differ.
 
 **No fix was tried.**
 
-**Test.** `known_issue_repeated_checkpoint_aborts_delay_no_breach` runs that seed. It needs a scenario that does not depend on it.
+**Test.** `known_issue_repeated_checkpoint_aborts_delay_no_breach` scripts the corruption.

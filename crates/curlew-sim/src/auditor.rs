@@ -152,7 +152,7 @@ impl Simulation {
     }
 
     /// Makes the rows of `id` at `positions` unreadable. Its scrub finds that at once.
-    pub(crate) fn corrupt_rows(&mut self, id: AuditorId, positions: Range<u64>) {
+    pub fn corrupt_rows(&mut self, id: AuditorId, positions: Range<u64>) {
         let height = self.blocks().len() as u64;
         let node = &mut self.auditors[usize::from(id.0)];
         let store = node.writer.store_mut();

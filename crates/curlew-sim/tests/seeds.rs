@@ -132,10 +132,3 @@ fn seeds_with_pruning_keep_every_invariant() {
         assert_eq!(curlew_sim::run_pruned_seed(seed).violations, [], "seed {seed}");
     }
 }
-
-/// The cause is unknown, so a change of this seed's run is no fix. See journal/bug-repeated-checkpoint-aborts.md.
-#[test]
-#[should_panic(expected = "TimelyExposure")]
-fn known_issue_repeated_checkpoint_aborts_delay_no_breach() {
-    assert_eq!(run_replicated_seed(92957).violations, []);
-}

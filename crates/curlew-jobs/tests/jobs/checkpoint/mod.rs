@@ -2,6 +2,7 @@
 
 mod authenticators;
 mod close_order;
+mod corruption;
 mod days;
 mod dealings;
 mod delays;
