@@ -205,6 +205,11 @@ impl Gateway {
         &self.network
     }
 
+    /// Returns the policy of the last block processed, also while the gateway is not ready.
+    pub fn get_loaded_policy(&self) -> Option<&LoadedPolicy> {
+        self.follower.policy()
+    }
+
     /// The height of the last block processed.
     pub fn height(&self) -> u64 {
         self.index_writer.cursor.height

@@ -401,7 +401,6 @@ impl GatewayBackend for Backend {
     async fn get_status(&self) -> Result<Status, BackendError> {
         let network = self.driver.get_network();
         let member = network.get_name(self.identity.node.to_identity());
-        let policy_version = self.get_policy().map_or(0, |(version, _)| version);
         let status = self.call_driver(move |Driver { gateway, .. }| {
             let suspended = gateway.suspended_auditors().iter();
             Ok(Status {
@@ -409,7 +408,7 @@ impl GatewayBackend for Backend {
                 ledger_height: gateway.height(),
                 next_position: gateway.next_position(),
                 last_undecided_position: gateway.get_last_undecided_position(),
-                policy_version,
+                policy_version: gateway.get_loaded_policy().map_or(0, |it| it.id.version),
                 suspended_auditors: suspended
                     .map(|&id| network.get_name(NodeId::Auditor(id)))
                     .collect(),

@@ -140,7 +140,10 @@ async fn find_conflict(
         })
         .await?;
     }
-    let current = backend.get_policy().map_or_else(|_| policy.policy().clone(), |(_, it)| it);
+    let current = backend.call_driver(|driver| {
+        Ok(driver.gateway.get_loaded_policy().map(|it| it.compiled.policy().clone()))
+    });
+    let current = current.await?.unwrap_or_else(|| policy.policy().clone());
     let conflict = repetitions.iter().find(|it| {
         let outcome = batch.get_state(it.row.position).get_outcome();
         let may_pass = matches!(outcome, None | Some(Outcome::WellFormed { sanctions: true, .. }));

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::advice::run_advice_verify;
-use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::harness::{BackgroundProcess, TIMEOUT, TestCluster, wait_until};
 
 const GATEWAYS: [&str; 3] = ["m01", "m01-g2", "m01-g3"];
 
@@ -152,4 +152,27 @@ async fn sole_gateway_finishes_its_queued_payments_after_sigterm() {
     pid_file.send_signal(rustix::process::Signal::TERM).unwrap();
     wait_until("the gateway has exited", || pid_file.read_pid().unwrap().is_none().then_some(()));
     assert_eq!(cluster.wait_for_listing(rows.len()).len(), rows.len());
+}
+
+#[tokio::test]
+async fn status_of_a_gateway_that_is_not_ready_has_the_policy_in_force() {
+    let cluster = start_replicated_cluster();
+    cluster.run_command(&format!("cluster stop {}", GATEWAYS.join(" "))).expect_success();
+    // They are not ready while they wait for the third process.
+    let mut command = cluster.build_cluster_command("cluster start m01 m01-g2");
+    let _process = BackgroundProcess::spawn(&mut command, &cluster.get_path("start.txt"));
+    let client = cluster.create_client("m01");
+    let poll_status = async {
+        loop {
+            let is_ready = client.get_policy_summary().await.is_ok();
+            if let Some(status) = client.get_status().await.ok().filter(|it| !it.incomplete) {
+                assert_eq!(status.policy_version, 1);
+                if is_ready {
+                    return;
+                }
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
 }
