@@ -71,7 +71,7 @@ impl Simulation {
     }
 
     /// Has a quorum approve a re-audit of `range` under the policy in force, if there is one.
-    pub(crate) fn request_reaudit(&mut self, rule: Rule, range: Range<u64>) {
+    pub fn request_reaudit(&mut self, rule: Rule, range: Range<u64>) {
         if let Some((policy, _)) = self.consensus.replica.ledger.policy() {
             let rule_version = RuleVersion { rule, policy };
             self.approve_motion(&Motion::Reaudit(Request { rule_version, range }));

@@ -2,21 +2,22 @@
 
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::Motion;
+use curlew_messages::maintenance::reaudit::Rule;
 use curlew_rules::SettlementDate;
-use curlew_sim::Config;
+use curlew_sim::{Config, JobBehaviour, JobLiar};
 
 use super::harness::*;
-use crate::support::sweep_seeds;
+use crate::support::{crash_auditors, sweep_seeds};
 
 /// Returns a network in which the checkpoint of a breach has locked its inputs, and each of `auditors` has
-/// then lost its shares of the first `row_count` payments.
-fn corrupt_locked_inputs(config: Config, auditors: &[u16], row_count: u64) -> Harness {
+/// then lost its shares of all 24 payments.
+fn corrupt_locked_inputs(config: Config, auditors: &[u16]) -> Harness {
     let mut harness = Harness::start(config);
     let start = harness.pay_total(DAILY_LIMIT + 1).into_iter().min().unwrap();
     harness.simulation.approve_motion(&Motion::CloseDay(SettlementDate(0)));
     harness.wait_until(|it| !it.list_attempts().is_empty());
     for &auditor in auditors {
-        harness.simulation.corrupt_rows(AuditorId(auditor), start..start + row_count);
+        harness.simulation.corrupt_rows(AuditorId(auditor), start..start + 24);
     }
     harness
 }
@@ -36,10 +37,52 @@ fn assert_breach_is_reported(harness: &mut Harness, max_failed_attempt_count: us
 }
 
 #[test]
-#[should_panic(expected = "the seeds [0, 1, 2] fail")]
-fn known_issue_repeated_checkpoint_aborts_delay_no_breach() {
+fn corruption_at_two_auditors_fails_one_attempt() {
     sweep_seeds(&[0, 1, 2], |seed| {
-        let mut harness = corrupt_locked_inputs(create_config(seed, 11), &[9, 10], 24);
+        let mut harness = corrupt_locked_inputs(create_config(seed, 11), &[9, 10]);
         assert_breach_is_reported(&mut harness, 1);
+    });
+}
+
+#[test]
+fn corruption_at_two_auditors_delays_no_breach_on_slow_links_during_reaudits() {
+    sweep_seeds(&[0, 1, 2], |seed| {
+        let config = Config { max_link_delay_ms: 60, ..create_config(seed, 11) };
+        let mut harness = corrupt_locked_inputs(config, &[9, 10]);
+        harness.simulation.change_policy();
+        harness.run_for(500);
+        harness.simulation.request_reaudit(Rule::CounterpartyLimit, 1..25);
+        assert_breach_is_reported(&mut harness, 3);
+    });
+}
+
+#[test]
+fn corruption_at_more_firms_than_can_be_excluded_delays_no_breach() {
+    sweep_seeds(&[0, 1], |seed| {
+        for (firm_count, auditors) in [(7, &[6][..]), (8, &[6, 7]), (12, &[9, 10, 11])] {
+            let mut harness = corrupt_locked_inputs(create_config(seed, firm_count), auditors);
+            assert_breach_is_reported(&mut harness, 2);
+        }
+    });
+}
+
+#[test]
+fn corruption_at_two_auditors_delays_no_breach_with_a_third_down() {
+    sweep_seeds(&[0, 1], |seed| {
+        let mut harness = corrupt_locked_inputs(create_config(seed, 11), &[9, 10]);
+        crash_auditors(&mut harness.simulation, &[AuditorId(3)]);
+        assert_breach_is_reported(&mut harness, 2);
+    });
+}
+
+#[test]
+fn liar_that_reports_corruption_delays_no_breach() {
+    sweep_seeds(&[0], |seed| {
+        for behaviour in JobBehaviour::ALL {
+            let job_liars = [(AuditorId(9), JobLiar { behaviour, probability: 0.3 })].into();
+            let config = Config { job_liars, ..create_config(seed, 11) };
+            let mut harness = corrupt_locked_inputs(config, &[9, 10]);
+            assert_breach_is_reported(&mut harness, usize::MAX);
+        }
     });
 }

@@ -56,6 +56,8 @@ pub(super) enum Outcome {
     MissingHolders(MissingHolders),
     /// Some rows have so few participating holders that too few firms noticed.
     MissingRows,
+    /// The runs disagree, and each of `suspect_count` firms can be the cause.
+    InconsistentRuns { suspect_count: usize },
     /// A member or a dealer is at fault, or too few firms take part.
     Failed,
 }
@@ -336,6 +338,7 @@ impl Attempt {
         }
         match confirmed {
             Some(Failure::MissingRows) => Outcome::MissingRows,
+            Some(Failure::Runs(firms)) => Outcome::InconsistentRuns { suspect_count: firms.len() },
             _ => Outcome::Failed,
         }
     }

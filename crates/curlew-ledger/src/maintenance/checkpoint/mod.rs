@@ -3,6 +3,7 @@
 //! `docs/daily-rules.md` specifies the protocol.
 
 mod attempt;
+mod corruption;
 mod exclusion;
 mod fixed_totals;
 mod inputs;
@@ -22,6 +23,7 @@ use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
 use self::attempt::{Attempt, Outcome, ROW_COUNT_PER_MS};
+use self::corruption::CorruptionRepairs;
 use self::exclusion::record_faulty_auditors;
 use self::fixed_totals::HeldTotals;
 use self::inputs::SkippedPositions;
@@ -73,6 +75,8 @@ struct Task {
     /// The attempts that failed with an unresponsive or late committee member.
     late_attempt_count: u32,
     uses_fallback: bool,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    corruption_repairs: CorruptionRepairs,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -230,6 +234,7 @@ impl Checkpoints {
             recovery_count: 0,
             late_attempt_count: 0,
             uses_fallback: false,
+            corruption_repairs: CorruptionRepairs::default(),
         }
     }
 
@@ -243,6 +248,7 @@ impl Checkpoints {
         let now_ms = context.now.time_ms;
         let Some(mut task) = self.task.take_if(|_| self.attempts.job_count() == 0) else { return };
         task.retry.poll_repair(now_ms, resharing);
+        self.request_corruption_repair(context, &mut task, resharing);
         // The lock also covers the rows that the checkpoint erases.
         let locked = vec![
             self.fallback.totals.start..self.latest.totals.end,
@@ -333,6 +339,10 @@ impl Checkpoints {
             }
             Outcome::MissingHolders(missing_holders) => Some(missing_holders),
             Outcome::MissingRows => Some(MissingHolders { in_totals: true, in_flows: true }),
+            Outcome::InconsistentRuns { suspect_count } => {
+                task.corruption_repairs.record_inconsistent_runs(context, suspect_count);
+                None
+            }
             Outcome::Failed => None,
         };
         if let Some((missing_holders, Selection { participants, .. })) =

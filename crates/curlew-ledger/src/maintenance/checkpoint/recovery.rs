@@ -10,7 +10,7 @@ use crate::maintenance::Context;
 use crate::maintenance::reshare::{Resharing, Scope};
 
 /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
-const REPAIR_TIMEOUT_MS: u64 = 60_000;
+pub(super) const REPAIR_TIMEOUT_MS: u64 = 60_000;
 /// After this many such timeouts, rows with failing tags or none move as unverified.
 const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{CampaignId, RepairMode};
 use serde::{Deserialize, Serialize};
 
-use super::{Campaign, Losses, Purpose, Resharing};
+use super::{Campaign, Losses, Purpose, Resharing, Scope, restrict_ranges};
 use crate::maintenance::Context;
 
 /// One auditor's findings since the start of its latest repair.
@@ -31,6 +32,36 @@ impl Resharing {
     /// Records that some rows of `auditor` in `range` are corrupt.
     pub(crate) fn record_corruption(&mut self, auditor: AuditorId, range: Range<u64>) {
         self.deferred_repairs.entry(auditor).or_default().corrupt_ranges.push(range);
+    }
+
+    /// Requests the part in `ranges` of the repair of the corruption of `auditor`, with a checkpoint's
+    /// `deadline`. Returns `None` if no corruption is recorded there.
+    pub(crate) fn prioritize_corruption_repair(
+        &mut self,
+        context: &Context<'_>,
+        auditor: AuditorId,
+        ranges: &[Range<u64>],
+        deadline: (u64, RepairMode),
+    ) -> Option<CampaignId> {
+        let running =
+            self.campaigns.values().find(|it| it.status.purpose == Purpose::Corruption(auditor));
+        let deferred = self.deferred_repairs.get(&auditor).map_or(&[][..], |it| &it.corrupt_ranges);
+        let corrupt_ranges = [running.map_or(&[][..], |it| &it.scope.ranges), deferred].concat();
+        let ranges = restrict_ranges(ranges, &corrupt_ranges);
+        if ranges.iter().all(Range::is_empty) {
+            return None;
+        }
+        // The rows that the running campaign has moved are intact, unless a later finding covers them.
+        let losses = match running.filter(|_| deferred.is_empty()) {
+            Some(campaign) => campaign.losses.clone(),
+            None => Losses::from_iter([(auditor, context.now.height)]),
+        };
+        let scope = Scope {
+            ranges,
+            deadline: Some(deadline),
+            ..self.create_full_scope(context, Vec::new())
+        };
+        Some(self.start_campaign(context, Purpose::Request, scope, losses))
     }
 
     /// Whether a loss of `auditor` is on record that no quorum has declared.

@@ -105,6 +105,16 @@ fn cover_ranges(known: Option<Range<u64>>, range: Range<u64>) -> Range<u64> {
     known.map_or(range.clone(), |known| known.start.min(range.start)..known.end.max(range.end))
 }
 
+/// Returns the shortest part of each of `ranges` that covers its intersections with `selected`.
+fn restrict_ranges(ranges: &[Range<u64>], selected: &[Range<u64>]) -> Vec<Range<u64>> {
+    let restrict_range = |range: &Range<u64>| {
+        let parts = selected.iter().map(|it| it.start.max(range.start)..it.end.min(range.end));
+        let parts = parts.filter(|part| !part.is_empty());
+        parts.fold(None, |known, part| Some(cover_ranges(known, part))).unwrap_or_default()
+    };
+    ranges.iter().map(restrict_range).collect()
+}
+
 impl Resharing {
     /// Moves the rows of `scope` ahead of all other resharing.
     pub(crate) fn request_repair(&mut self, context: &Context<'_>, scope: Scope) -> CampaignId {
@@ -181,14 +191,7 @@ impl Resharing {
             self.campaigns.extract_if(.., |_, campaign| campaign.status.purpose == purpose);
         let ranges: Vec<_> =
             earlier.flat_map(|(_, campaign)| campaign.scope.ranges).chain(ranges).collect();
-        for stored in &mut scope.ranges {
-            let parts =
-                ranges.iter().map(|range| range.start.max(stored.start)..range.end.min(stored.end));
-            let covered = parts
-                .filter(|part| !part.is_empty())
-                .fold(None, |known, part| Some(cover_ranges(known, part)));
-            *stored = covered.unwrap_or_default();
-        }
+        scope.ranges = restrict_ranges(&scope.ranges, &ranges);
         self.start_campaign(
             context,
             purpose,
