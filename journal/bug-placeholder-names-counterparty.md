@@ -13,20 +13,7 @@ nothing else, so the position named the counterparty. No release had this.
 
 **Cost.** None.
 
-## Open: what ledger nodes have already seen
-
-See `known_issue_submission_that_a_removal_voids_shows_ledger_nodes_no_counterparty`; release 0.2.0 has it too. A removal voids the submissions in flight, and the gateway submits
-all but those to the removed member again. Ledger nodes see the difference. Such a payment is never accepted, and no auditor or member stores that submission.
-
-It has no complete fix. Let a member's only payment reach the ledger nodes just after the removal. If it is for the removed member it must be refused, and otherwise it must be
-audited, so the public count of that member's accepted payments differs.
-
-| option | result |
-| --- | --- |
-| Refuse every payment in flight. | The members' retries show the same difference. |
-| New tags for each submission. | The count still shows it. |
-| Replace the payment with an accepted dummy. | The audit would list a payment that nobody made. |
-| Announce a removal some seconds before it takes effect. | It would hide the case without faults, but no delayed submission or refused attempt, and a removal would no longer hold from the next block. Not built. |
+Payments that ledger nodes had already seen were [a further leak](bug-removal-names-counterparty.md).
 
 ## A barred payment selected its group's key
 

@@ -373,6 +373,7 @@ impl Gateway {
             (Session::Open(number), Some(policy)) => {
                 let session = SessionId { number, nonce: self.nonce };
                 let pipeline = &mut self.payments.pipeline;
+                pipeline.apply_roster(&self.network);
                 let jobs = std::iter::from_fn(|| {
                     pipeline.poll_commit_job(now, self.member, session, policy, &self.group_keys)
                 });

@@ -6,6 +6,7 @@ use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::maintenance::day::{BarReason, Calendar, Filing};
+use curlew_messages::roster::Status;
 use curlew_messages::shards::Shard;
 use curlew_rules::{Currency, SettlementDate, TransactionKind};
 use foldhash::{HashMap, HashMapExt};
@@ -213,8 +214,11 @@ impl Gateway {
         let (policy, date) = (loaded.compiled.policy(), payment.payment.settlement_date);
         // The index has no counterparty, so any member that has lost its eligibility since may be that one.
         let may_be_ineligible = |attempt: &Attempt| {
-            attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
-                && policy.eligibilities().iter().any(|it| !it.includes(date))
+            let mut members = self.network.member_records().zip(policy.eligibilities());
+            members.any(|((_, record), eligibility)| match eligibility.includes(date) {
+                true => record.status != Status::Active,
+                false => attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version),
+            })
         };
         let frees_id = |attempt: &Attempt| match attempt.state.get_refusal_reason() {
             Some(reason) if !reason.is_transient() => Ok(true),
@@ -271,6 +275,9 @@ impl Gateway {
             Err(reason) => Err(reason),
             Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
                 Err(BarReason::TotalsNotFixed)
+            }
+            Ok(()) if payment.has_removed_member(&self.network) => {
+                Err(BarReason::MemberNotEligible)
             }
             Ok(()) => {
                 policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))

@@ -11,6 +11,7 @@ use curlew_follower::LoadedPolicy;
 use curlew_follower::pacing::{Now, Timeout};
 use curlew_follower::stages::{Stage, StageTimes};
 use curlew_indexer::SessionId;
+use curlew_messages::Network;
 use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use curlew_messages::shards::ShardSet;
@@ -20,6 +21,7 @@ use foldhash::HashMap;
 
 use crate::jobs::{CommitJob, Committed};
 use crate::keys::GroupKeys;
+use crate::placeholders::NO_PAYMENT_DATE;
 use crate::tags::TaggedPayment;
 use crate::window::Window;
 
@@ -41,6 +43,8 @@ struct PendingPayment {
     tagged: TaggedPayment,
     refusal_count: u8,
     admitted_ms: u64,
+    /// Whether it has been part of a submission, so that ledger nodes may know its tags.
+    was_submitted: bool,
 }
 
 struct OutstandingSubmission {
@@ -70,8 +74,10 @@ pub(crate) struct Pipeline {
     shards: ShardSet,
     /// The payments that were removed undecided, because another process owns their shards.
     released: Vec<Tag>,
-    /// The pending payments of [`Committed::ineligible_tags`].
+    /// The pending payments that a member's removal refuses.
     ineligible_tags: Vec<Tag>,
+    /// The version of the last roster in [`Self::apply_roster`].
+    roster_version: u32,
     pub(crate) stage_times: StageTimes,
 }
 
@@ -96,7 +102,7 @@ impl Pipeline {
         self.queue.push_back(tagged.id_tag);
         self.payments.insert(
             tagged.id_tag,
-            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms },
+            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms, was_submitted: false },
         );
     }
 
@@ -152,6 +158,22 @@ impl Pipeline {
 
     pub(crate) fn take_released_payments(&mut self) -> Vec<Tag> {
         std::mem::take(&mut self.released)
+    }
+
+    /// Refuses the queued payments from or to a member that `network` has removed. Those that were submitted
+    /// continue while the policy permits them, or their absence would show ledger nodes the counterparty.
+    pub(crate) fn apply_roster(&mut self, network: &Network) {
+        let version = network.roster_id().version;
+        if std::mem::replace(&mut self.roster_version, version) == version {
+            return;
+        }
+        self.queue.retain(|id_tag| {
+            let PendingPayment { tagged, was_submitted, .. } = &self.payments[id_tag];
+            let is_payment = tagged.payment.settlement_date != NO_PAYMENT_DATE;
+            let is_refused = is_payment && !was_submitted && tagged.has_removed_member(network);
+            self.ineligible_tags.extend(is_refused.then_some(id_tag));
+            !is_refused
+        });
     }
 
     /// Removes the payments that a member's removal refuses, and returns their id tags.
@@ -214,11 +236,9 @@ impl Pipeline {
         let id_tags: Vec<_> = queue.drain(..queue.len().min(MAX_SUBMISSION_SIZE)).collect();
         let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
         for id_tag in &id_tags {
-            self.stage_times.record(
-                Stage::Queue,
-                1,
-                now.time_ms - self.payments[id_tag].admitted_ms,
-            );
+            let pending = self.payments.get_mut(id_tag).expect("a queued payment is pending");
+            pending.was_submitted = true;
+            self.stage_times.record(Stage::Queue, 1, now.time_ms - pending.admitted_ms);
         }
         let (sequence, policy_version) = (self.next_sequence, policy.id.version);
         self.next_sequence += 1;

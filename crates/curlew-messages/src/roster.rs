@@ -133,7 +133,7 @@ pub enum RosterChange {
         /// The earliest settlement date of its payments.
         first_date: SettlementDate,
     },
-    /// Makes an active member a leaving one. Only the ledger makes this change.
+    /// Makes an active or draining member a leaving one that is not eligible. Only the ledger makes this change.
     RemoveMember(MemberId),
     /// Makes a leaving member a retired one. Only the ledger makes this change.
     RetireMember(MemberId),
@@ -142,6 +142,9 @@ pub enum RosterChange {
         /// The first position that is ordered under them.
         first_position: u64,
     },
+    /// Makes an active member a leaving one that [is draining](MemberRecord::is_draining). Only the ledger makes
+    /// this change.
+    DrainMember(MemberId),
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -312,6 +315,7 @@ impl Roster {
             RosterChange::AddMember { member, first_date } => {
                 self.add_member(member, *first_date)?
             }
+            RosterChange::DrainMember(member) => self.drain_member(*member)?,
             RosterChange::RemoveMember(member) => self.remove_member(*member)?,
             RosterChange::RetireMember(member) => {
                 self.get_member(*member, &[Status::Leaving])?.status = Status::Retired;

@@ -1,8 +1,10 @@
 //! The ledger as the operators of one or more firms see it: they approve motions and read its state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use curlew_ledger::MEMBER_DRAIN_PERIOD_MS;
 use curlew_ledger_client::wait_for_response;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
@@ -275,6 +277,42 @@ impl<C: Cluster> Operators<C> {
         let motion = Motion::ChangeRoster(RosterChanges(changes));
         self.approve_validated_motion(motion, validation).await?;
         ensure!(unchanged.iter().all(|it| it.is_in_force(self.network())), ConcurrentChange);
+        Ok(())
+    }
+
+    /// Waits until the members that are draining now have ceased to be eligible.
+    pub async fn wait_for_member_drains(&mut self) -> anyhow::Result<()> {
+        let list_draining = |network: &Network| {
+            let records = network.member_records();
+            BTreeSet::from_iter(records.filter(|(_, it)| it.is_draining).map(|(id, _)| id))
+        };
+        let members = list_draining(self.network());
+        if members.is_empty() {
+            return Ok(());
+        }
+        let _spinner = progress::create_spinner("waiting for the payments to a removed member");
+        let timeout = self.timeout.saturating_add(Duration::from_millis(MEMBER_DRAIN_PERIOD_MS));
+        let ledger = &mut self.session.ledger;
+        let wait_for_roster = async {
+            while !list_draining(ledger.network()).is_disjoint(&members) {
+                ledger.poll().await;
+            }
+            // The policy follows in the next block.
+            while (ledger.policy()).is_some_and(|loaded| {
+                loaded.compiled.policy().eligibilities() != ledger.network().list_eligibilities()
+            }) {
+                ledger.poll().await;
+            }
+        };
+        tokio::time::timeout(timeout, wait_for_roster).await.ok().with_context(|| {
+            format!(
+                "a member's removal has passed, but is incomplete after {timeout:?}: the ledger is \
+                 stalled or unreachable"
+            )
+        })?;
+        if let Some(cluster) = &mut self.cluster {
+            cluster.wait_for_roster(self.session.ledger.network().roster_id().version).await?;
+        }
         Ok(())
     }
 

@@ -196,6 +196,10 @@ impl PolicyPlan {
         operators: &mut Operators<impl Cluster>,
         update: &PolicyUpdate,
     ) -> anyhow::Result<Self> {
+        if update.has_part(PolicyPart::Limits) {
+            // The limits keep a leaver's rows only if the policy in force has its removal.
+            operators.wait_for_member_drains().await?;
+        }
         // This request advances the session, so it precedes the read of the policy in force.
         let status = operators.get_status().await?;
         let minute_count = status.daily_limit_delay_ms.div_ceil(60_000);

@@ -4,6 +4,7 @@
 //! the ledger admits its member, and any gateway is down once its member is retired.
 
 use curlew_history::Event as HistoryEvent;
+use curlew_ledger::MEMBER_DRAIN_PERIOD_MS;
 use curlew_messages::genesis::Member;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::roster::Status;
@@ -53,6 +54,13 @@ impl Simulation {
         if usize::from(member.0) == self.network().member_count() {
             self.approve_motion(&self.create_admission(member, None));
         }
+    }
+
+    /// Runs until no removed member is draining, and returns `false` after a timeout.
+    pub fn wait_for_member_drains(&mut self) -> bool {
+        self.run_until(4 * MEMBER_DRAIN_PERIOD_MS, |simulation| {
+            simulation.network().member_records().all(|(_, record)| !record.is_draining)
+        })
     }
 
     /// Returns the members that there have been, and any spare ones up to `sender`.

@@ -172,6 +172,7 @@ fn run_random_schedule(
     if job_random.random_ratio(1, 10) {
         simulation.run_for(2 * VERDICT_TIMEOUT_MS + 10_000);
     }
+    simulation.wait_for_member_drains();
     simulation.wait_for_jobs();
     simulation.record_reaudits();
     simulation.record_holder_counts();

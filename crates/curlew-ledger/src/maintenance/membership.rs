@@ -91,8 +91,8 @@ impl Membership {
             return Err(MembershipError::EarlyEpoch);
         }
         if changes.iter().any(|change| {
-            use RosterChange::{AddMember, RemoveMember, RetireMember};
-            matches!(change, AddMember { .. } | RemoveMember(_) | RetireMember(_))
+            use RosterChange::{AddMember, DrainMember, RemoveMember, RetireMember};
+            matches!(change, AddMember { .. } | DrainMember(_) | RemoveMember(_) | RetireMember(_))
         }) {
             return Err(MembershipError::MemberChange);
         }

@@ -25,18 +25,22 @@ pub struct MemberRecord {
     pub first_date: Option<SettlementDate>,
     /// Its status.
     pub status: Status,
+    /// Whether it is leaving but still eligible, so that submitted payments to it can be accepted. If they were
+    /// refused, ledger nodes would see which payments are not submitted again, and so their counterparty.
+    pub is_draining: bool,
 }
 
 impl MemberRecord {
     pub(super) fn new(member: &Member, first_date: Option<SettlementDate>) -> Self {
         let Member { name, public_key } = member.clone();
-        Self { name, public_key, first_key: public_key, first_date, status: Status::Active }
+        let status = Status::Active;
+        Self { name, public_key, first_key: public_key, first_date, status, is_draining: false }
     }
 
     /// Returns what the policy in force says about the member.
     pub fn to_eligibility(&self) -> Eligibility {
         let first_date = self.first_date.unwrap_or(Eligibility::UNRESTRICTED.first_date);
-        Eligibility { first_date, is_removed: self.status != Status::Active }
+        Eligibility { first_date, is_removed: self.status != Status::Active && !self.is_draining }
     }
 }
 
@@ -62,7 +66,17 @@ impl Roster {
     }
 
     pub(super) fn remove_member(&mut self, member: MemberId) -> Result<(), RosterError> {
-        self.get_member(member, &[Status::Active])?.status = Status::Leaving;
+        // The rules before the revision have no separate change for the drain.
+        if !self.members.get(usize::from(member.0)).is_some_and(|record| record.is_draining) {
+            self.drain_member(member)?;
+        }
+        self.get_member(member, &[Status::Leaving])?.is_draining = false;
+        Ok(())
+    }
+
+    pub(super) fn drain_member(&mut self, member: MemberId) -> Result<(), RosterError> {
+        let record = self.get_member(member, &[Status::Active])?;
+        (record.status, record.is_draining) = (Status::Leaving, true);
         let has_active_member = self.members.iter().any(|record| record.status == Status::Active);
         has_active_member.then_some(()).ok_or(RosterError::NoActiveMember)
     }

@@ -18,6 +18,7 @@ use crate::idempotency::{
     admit_payment, create_record, drop_deals, erase_gateway, get_next_position, submit_once,
     tag_former_payment, tag_payment,
 };
+use crate::member_drain::complete_removal;
 use crate::pruning::prune_blocks;
 use crate::support::*;
 
@@ -156,8 +157,7 @@ fn queued_payment_to_a_removed_member_gets_no_position() {
     let other = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
     let record = create_record(&simulation, "b");
     let [other, payment] = [other, record.clone()].map(|it| simulation.submit_record(it));
-    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
-    simulation.run_for(2000);
+    complete_removal(&mut simulation);
     deliver_all_frames(&mut simulation);
     let state = wait_for_state(&mut simulation, payment, Wait::Accepted);
     assert!(wait_for_state(&mut simulation, other, Wait::Verdict).get_outcome().is_some());
@@ -171,14 +171,14 @@ fn queued_payment_to_a_removed_member_gets_no_position() {
     assert_clean(simulation);
 }
 
+/// No submission reaches a ledger node during the whole drain.
 #[test]
 #[should_panic(expected = "only the payments to the removed member are not submitted again")]
 fn known_issue_submission_that_a_removal_voids_shows_ledger_nodes_no_counterparty() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let frames = drop_submissions(&mut simulation);
     simulation.submit_payments(MEMBER, 20, 0);
-    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
-    simulation.run_for(2000);
+    complete_removal(&mut simulation);
     let list_id_tags = |policy_version| {
         BTreeSet::from_iter(
             frames

@@ -42,7 +42,7 @@ pub enum MemberCommand {
         #[command(flatten)]
         operators: OperatorArguments,
     },
-    /// End a member's payments at once, and retire its gateway after its open dates have closed
+    /// End a member's payments, and retire its gateway after its open dates have closed
     Remove {
         /// The member
         name: String,
@@ -142,6 +142,7 @@ async fn remove_member(
     })?;
     let validation = operators.check_changes(&[RosterChange::RemoveMember(member)]);
     operators.approve_validated_motion(Motion::RemoveMember(member), validation).await?;
+    operators.wait_for_member_drains().await?;
     create_report(operators, member, wait).await
 }
 

@@ -261,6 +261,25 @@ fn repeated_limits_undo_no_correction_after_a_member_has_left() {
 }
 
 #[test]
+fn limits_that_are_set_during_a_removal_keep_the_rows_of_the_leaver() {
+    let cluster = TestCluster::start(1);
+    let set_limits = |rows: &str| {
+        let header = "member,counterparty,currency,transaction_limit,daily_limit";
+        cluster.write_file("limits.csv", format!("{header}\n{rows}\n"));
+        run_for_firms(&cluster, "policy set --limits limits.csv", 1..=5).expect_json()
+    };
+    set_limits("*,*,EUR,200,9000\nm03,*,EUR,100,9000");
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_for_firms(&cluster, "member remove m03", 1..=5).expect_success());
+        wait_until("m03 is leaving", || {
+            let members = cluster.run_command("member list").expect_rows();
+            (members[2]["status"] == "leaving").then_some(())
+        });
+        assert_eq!(set_limits("*,*,EUR,300,9000")["limit_row_count"], 2);
+    });
+}
+
+#[test]
 fn withdrawn_limits_undo_no_correction_after_a_member_has_left() {
     let cluster = TestCluster::start(1);
     let header = "member,counterparty,currency,transaction_limit,daily_limit";

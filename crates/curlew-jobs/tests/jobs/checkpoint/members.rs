@@ -23,6 +23,7 @@ fn start_harness(seed: u64) -> Harness {
 /// Has `motion` pass, and waits until the gateways have the policy that follows from it.
 fn change_members(harness: &mut Harness, motion: &Motion) {
     decide_motion(&mut harness.simulation, motion).unwrap();
+    assert!(harness.simulation.wait_for_member_drains());
     harness.run_for(3000);
 }
 
@@ -135,6 +136,17 @@ fn leaver_closes_its_open_dates_and_is_then_retired() {
 }
 
 #[test]
+fn leaver_takes_part_in_a_date_whose_first_payment_is_ordered_during_its_drain() {
+    let mut harness = start_harness(3);
+    decide_motion(&mut harness.simulation, &Motion::RemoveMember(LEAVER)).unwrap();
+    harness.pay([(GROUP, 1, 4)]);
+    assert!(harness.simulation.wait_for_member_drains());
+    harness.run_for(3000);
+    harness.evaluator.add_leaver(DATE, LEAVER);
+    close_with_statements(&mut harness, DATE, &[0, 1, 2]);
+}
+
+#[test]
 fn ledger_refuses_a_reused_name_the_last_removal_and_direct_roster_changes() {
     let simulation = &mut start_harness(4).simulation;
     let Motion::AddMember { mut member, first_date } =
@@ -152,6 +164,10 @@ fn ledger_refuses_a_reused_name_the_last_removal_and_direct_roster_changes() {
         (Motion::RemoveMember(JOINERS[0]), "no member with index 3"),
         (
             Motion::ChangeRoster(RosterChanges(vec![RosterChange::RetireMember(LEAVER)])),
+            "own motions",
+        ),
+        (
+            Motion::ChangeRoster(RosterChanges(vec![RosterChange::DrainMember(LEAVER)])),
             "own motions",
         ),
     ] {

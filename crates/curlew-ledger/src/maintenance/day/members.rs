@@ -19,6 +19,10 @@ enum Leaver {
         end_ms: u64,
     },
     Retired,
+    /// Precedes `Filing`. Until this confirmed time it can receive payments on any date, but send none.
+    Draining {
+        end_ms: u64,
+    },
 }
 
 /// The members that were added or removed since the genesis.
@@ -40,9 +44,11 @@ impl MemberChanges {
     /// Whether `member` owes statements and gets verdicts on `date`.
     pub(super) fn is_participant(&self, member: MemberId, date: SettlementDate) -> bool {
         self.first_dates.get(&member).is_none_or(|&first_date| date >= first_date)
-            && (self.leavers.get(&member)).is_none_or(
-                |leaver| matches!(leaver, Leaver::Filing(dates) if dates.contains(&date)),
-            )
+            && (self.leavers.get(&member)).is_none_or(|leaver| match leaver {
+                Leaver::Draining { .. } => true,
+                Leaver::Filing(dates) => dates.contains(&date),
+                Leaver::Fetching { .. } | Leaver::Retired => false,
+            })
     }
 
     /// Whether `member` may submit a transaction with `terms`.
@@ -85,6 +91,18 @@ impl Days {
         self.members.has_new_member = true;
     }
 
+    pub(in crate::maintenance) fn drain_member(&mut self, member: MemberId, end_ms: u64) {
+        self.members.leavers.insert(member, Leaver::Draining { end_ms });
+    }
+
+    /// Returns the members whose drain is due to end at the confirmed time `now_ms`.
+    pub(in crate::maintenance) fn list_drained_members(&self, now_ms: u64) -> Vec<MemberId> {
+        (self.members.leavers.iter())
+            .filter(|(_, it)| matches!(it, Leaver::Draining { end_ms } if now_ms >= *end_ms))
+            .map(|(&member, _)| member)
+            .collect()
+    }
+
     pub(in crate::maintenance) fn remove_member(&mut self, member: MemberId) {
         self.members.leavers.insert(member, Leaver::Filing(self.list_dates()));
     }
@@ -107,7 +125,7 @@ impl Days {
                     *leaver = Leaver::Retired;
                     retirements.push(member);
                 }
-                Leaver::Fetching { .. } | Leaver::Retired => {}
+                Leaver::Draining { .. } | Leaver::Fetching { .. } | Leaver::Retired => {}
             }
         }
         self.members.leavers = leavers;

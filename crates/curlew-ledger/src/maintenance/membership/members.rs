@@ -5,6 +5,7 @@ use curlew_messages::roster::{RosterChange, RosterError};
 use curlew_rules::{MemberId, SettlementDate};
 
 use super::Membership;
+use crate::MEMBER_DRAIN_PERIOD_MS;
 use crate::maintenance::Context;
 use crate::maintenance::day::Days;
 
@@ -29,18 +30,36 @@ impl Membership {
         days: &mut Days,
         member: MemberId,
     ) -> Result<(), RosterError> {
+        if !context.network.has_revised_rules() {
+            return self.finish_removal(context, days, member);
+        }
+        self.stage_changes(context, &[RosterChange::DrainMember(member)])?;
+        days.drain_member(member, context.now.confirmed_ms + MEMBER_DRAIN_PERIOD_MS);
+        Ok(())
+    }
+
+    fn finish_removal(
+        &mut self,
+        context: &Context<'_>,
+        days: &mut Days,
+        member: MemberId,
+    ) -> Result<(), RosterError> {
         self.stage_changes(context, &[RosterChange::RemoveMember(member)])?;
         days.remove_member(member);
         Ok(())
     }
 
+    /// Ends the drains and makes the retirements that are due.
     pub(in crate::maintenance) fn retire_members(
         &mut self,
         context: &Context<'_>,
         days: &mut Days,
     ) {
+        // Only a roster at its limit of changes refuses. The member then stays leaving.
+        for member in days.list_drained_members(context.now.confirmed_ms) {
+            let _ = self.finish_removal(context, days, member);
+        }
         for member in days.take_retirements(context.now.confirmed_ms) {
-            // Only a roster at its limit of changes refuses. The member then stays leaving.
             let _ = self.stage_changes(context, &[RosterChange::RetireMember(member)]);
         }
     }

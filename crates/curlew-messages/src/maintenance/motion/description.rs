@@ -163,6 +163,9 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
         RosterChange::AddMember { member, first_date } => {
             describe_new_member(member, Some(*first_date))
         }
+        RosterChange::DrainMember(member) => {
+            format!("drain member {}", network.get_name(NodeId::Gateway(*member)))
+        }
         RosterChange::RemoveMember(member) => {
             format!("remove member {}", network.get_name(NodeId::Gateway(*member)))
         }

@@ -177,6 +177,9 @@ impl Chain {
     fn pass_command(&mut self, command: &Command) {
         let outcome = self.run_command(0..6, command, APPROVE);
         assert!(matches!(outcome, ApprovalOutcome::Passed(_)), "{command:?}: {outcome:?}");
+        while self.ledger.network().member_records().any(|(_, it)| it.is_draining) {
+            self.execute_block(1000, &[]);
+        }
         // A change of members reaches the policy in the next block.
         self.execute_block(0, &[]);
     }
