@@ -9,9 +9,10 @@ use anyhow::{Context, bail};
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_ledger::create_upload_entries;
 use curlew_ledger_client::{ANY_INSTANCE, LedgerSession};
-use curlew_messages::NodeId;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::roster::Status;
+use curlew_messages::{Network, NodeId};
 use curlew_node::config::OperatorConfig;
 use curlew_node::membership::{load_network, store_ledger_nodes};
 
@@ -31,8 +32,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// Loads the keys of `operators`, connects with the first, and follows the ledger to its latest
-    /// block. The keys are looked up in that block's roster, so they may have been rotated.
+    /// Loads the keys of `operators`, connects with the first whose firm is not retired, and follows the ledger
+    /// to its latest block. The keys are looked up in that block's roster, so they may have been rotated.
     pub async fn connect(operators: &[OperatorConfig]) -> anyhow::Result<Self> {
         Self::connect_with_timeout(operators, Duration::MAX).await
     }
@@ -43,7 +44,7 @@ impl Session {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let first = operators.first().context("no operator configuration was given")?;
-        let network = Arc::new(load_network(&first.genesis_file)?);
+        let mut network = Arc::new(load_network(&first.genesis_file)?);
         let open_keystore = |config: &OperatorConfig| {
             let keystore = SoftwareKeystore::open(&config.key_file)?;
             match network.find_node(keystore.public_key()) {
@@ -55,19 +56,31 @@ impl Session {
             }
         };
         let keystores = operators.iter().map(open_keystore).collect::<Result<Vec<_>, _>>()?;
-        let mut ledger =
-            LedgerSession::connect(network.clone(), keystores[0].clone(), ANY_INSTANCE).await?;
-        ledger.try_synchronize(timeout).await;
-        store_ledger_nodes(ledger.network(), &network, &first.genesis_file);
-        let mut approvers = Vec::new();
+        let is_retired = |network: &Network, keystore: &Arc<dyn Keystore>| {
+            network.firm_records().any(|(_, firm, status)| {
+                status == Status::Retired && firm.operator_key == keystore.public_key()
+            })
+        };
+        let select_key_index =
+            |network: &Network| keystores.iter().position(|it| !is_retired(network, it));
+        let ledger = loop {
+            let index = select_key_index(&network).unwrap_or(0);
+            let keystore = keystores[index].clone();
+            let mut ledger =
+                LedgerSession::connect(network.clone(), keystore, ANY_INSTANCE).await?;
+            ledger.try_synchronize(timeout).await;
+            store_ledger_nodes(ledger.network(), &network, &first.genesis_file);
+            network = ledger.network().clone();
+            // Ledger nodes close the connections of a retired firm.
+            if select_key_index(&network).is_none_or(|it| it == index) {
+                break ledger;
+            }
+        };
+        let (mut approvers, has_other_key) = (Vec::new(), select_key_index(&network).is_some());
         for (keystore, config) in keystores.into_iter().zip(operators) {
-            let Some(NodeId::Operator(firm)) = ledger.network().find_node(keystore.public_key())
-            else {
+            let Some(NodeId::Operator(firm)) = network.find_node(keystore.public_key()) else {
                 // The files of a local cluster can lag behind a firm's retirement.
-                let mut firms = ledger.network().firm_records();
-                if !approvers.is_empty()
-                    && firms.any(|(_, it, _)| it.operator_key == keystore.public_key())
-                {
+                if has_other_key && is_retired(&network, &keystore) {
                     continue;
                 }
                 bail!("the key in {} is no firm's operator key", config.key_file.display());

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::Network;
+use curlew_messages::roster::Status;
 use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
 
 use super::files::{copy_file, create_key_file, update_toml};
@@ -105,7 +106,11 @@ impl LocalCluster {
     /// key is left out unless the quorum needs it.
     pub fn load_operators(&self) -> anyhow::Result<Vec<OperatorConfig>> {
         let (mut configs, mut rotating_configs) = (Vec::new(), Vec::new());
-        for firm in self.network.firms().filter_map(|firm| self.network.get_firm_record(firm)) {
+        let mut firms =
+            Vec::from_iter(self.network.firm_records().filter(|&(.., it)| it != Status::Retired));
+        // A command connects with the first key, and would lose its connection at that firm's retirement.
+        firms.sort_by_key(|&(.., status)| status != Status::Active);
+        for (_, firm, _) in firms {
             self.install_operator_key(&firm.name)?;
             let keys = self.open_operator_keys(&firm.name)?;
             let [_, staged] = keys.list_previous_and_staged()?;

@@ -51,6 +51,7 @@ fn certificates_and_shares_outlive_a_firm() {
     // A cluster whose files lag behind the retirement still loads the leaver's key.
     let configs = ["f08", leaver].map(|it| format!("--config cluster/operators/{it}.toml"));
     cluster.run_offline(&format!("member list {}", configs.join(" "))).expect_success();
+    cluster.run_offline(&format!("member list {} {}", configs[1], configs[0])).expect_success();
     assert!(leaver_nodes.iter().all(|node| node.pid_file().read_pid().unwrap().is_none()));
     let status = cluster.run_command("status").expect_json();
     let mut campaigns = status["campaigns"].as_array().unwrap().iter();
@@ -128,6 +129,18 @@ fn network_works_after_every_firm_has_rotated_its_keys() {
     for certificate in [&first, &last] {
         verify_certificate(&cluster, certificate).expect_success();
     }
+}
+
+#[test]
+fn local_cluster_connects_with_the_key_of_a_firm_that_is_not_leaving() {
+    let cluster = TestCluster::start(1);
+    cluster.run_command("firm add --wait").expect_success();
+    cluster.run_command("firm remove f01").expect_success();
+    wait_until("f01 is retired", || {
+        let key_file = cluster.open_cluster().load_operators().unwrap().remove(0).key_file;
+        assert_eq!(key_file.file_name().unwrap(), "f02.key");
+        (cluster.run_command("firm list").expect_rows()[0]["status"] == "retired").then_some(())
+    });
 }
 
 #[test]
