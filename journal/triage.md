@@ -127,7 +127,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | lead | A policy approval never expired. | fixed | `ApprovalBook::remove_expired` covers policies too. |
 | lead | A late `reaudit --cancel` exited with 1. | fixed | [undecided motions](bug-undecided-motions.md) |
 | lead | After `firm remove --config`, a command with `--cluster` said "is no firm's operator key". | fixed | [It connects with the key of an active firm.](bug-connection-with-retired-key.md) |
-| lead | The owner's `firm rotate-operator-key` exits with 1 although the rotation has passed. | outside | It exits with 0 if it starts before or with the others. A later run has a key that the roster no longer has, and says so. |
+| lead | The owner's `firm rotate-operator-key` exits with 1 although the rotation has passed. | fixed | [A later run connects with the new key.](bug-repeated-operator-rotation.md) |
 | lead | A quorum that is restored from the output of `init` starts a second history. | outside | Those nodes have exactly the files of a first start. The manual says to leave `first-start` out of backups. |
 | lead | In a ledger stall, a payment's `time` was up to 4 s before its submission. | outside | The manual states it to within a few seconds. |
 | lead | Equal balances got a new revision after `gateway rotate-key`. | fixed | The tester's script exits with 0. |

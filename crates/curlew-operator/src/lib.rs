@@ -25,6 +25,7 @@ pub mod output;
 pub mod policy;
 pub mod process;
 pub mod progress;
+mod rotated_key;
 pub mod session;
 
 use curlew_node::config::OperatorConfig;

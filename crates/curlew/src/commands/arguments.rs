@@ -7,6 +7,7 @@ use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{ArgGroup, Args};
 use curlew_crypto::COMMITTEE_SIZE;
+use curlew_crypto::PublicKey;
 use curlew_formats::{
     PaymentOptions, SanctionsList, read_exemptions, read_limits, read_member_codes,
 };
@@ -120,14 +121,28 @@ impl OperatorArguments {
 
     /// Loads the credentials and connects to the ledger.
     pub async fn connect_operators(&self) -> anyhow::Result<Operators> {
-        let configs = self.config.iter().map(|file| OperatorConfig::load(file));
         let operators = match &self.cluster {
             Some(path) => Operators::from_cluster(LocalCluster::open(path)?, self.timeout).await?,
-            None => {
-                Operators::connect(&configs.collect::<Result<Vec<_>, _>>()?, self.timeout).await?
-            }
+            None => Operators::connect(&self.load_configs()?, self.timeout).await?,
         };
         Ok(Operators { superseded_height: self.supersede, ..operators })
+    }
+
+    /// Like [`Self::connect_operators`], for a command that can give `firm_name` a new `operator_key`.
+    pub async fn connect_for_rotation(
+        &self,
+        firm_name: &str,
+        operator_key: Option<PublicKey>,
+    ) -> anyhow::Result<Operators> {
+        let Some(key) = operator_key else { return self.connect_operators().await };
+        let configs = self.load_configs()?;
+        let operators =
+            Operators::connect_for_rotation(&configs, self.timeout, firm_name, key).await?;
+        Ok(Operators { superseded_height: self.supersede, ..operators })
+    }
+
+    fn load_configs(&self) -> anyhow::Result<Vec<OperatorConfig>> {
+        self.config.iter().map(|file| OperatorConfig::load(file)).collect()
     }
 }
 

@@ -115,8 +115,10 @@ pub async fn run_firm_command(command: FirmCommand, format: Format) -> anyhow::R
             let (mut operators, firm, wait) = arguments.connect_operators().await?;
             firms::remove_firm(&mut operators, firm, wait).await?
         }
-        FirmCommand::RotateKeys { firm, keys } => {
-            let (mut operators, firm, wait) = firm.connect_operators().await?;
+        FirmCommand::RotateKeys { firm: FirmArguments { name, common }, keys } => {
+            let mut operators =
+                common.operators.connect_for_rotation(&name, keys.operator_key).await?;
+            let (firm, wait) = (operators.find_firm(&name)?, common.wait);
             match keys.ledger_key.zip(keys.consensus_key) {
                 Some(pair) => {
                     let keys =

@@ -68,7 +68,7 @@ pub async fn run_operator_rotation(
     format: Format,
 ) -> anyhow::Result<()> {
     let RotationArguments { name, public_key, operators } = arguments;
-    let mut operators = operators.connect_operators().await?;
+    let mut operators = operators.connect_for_rotation(&name, public_key).await?;
     let firm = operators.find_firm(&name)?;
     operators.avoid_key_of(firm).await?;
     let public_key = match &operators.cluster {

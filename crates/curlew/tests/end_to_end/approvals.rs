@@ -201,6 +201,26 @@ fn commands_take_effect_only_as_the_latest_of_a_quorum() {
 }
 
 #[test]
+fn owner_repeats_the_rotation_of_its_operator_key_only_while_that_is_in_force() {
+    let cluster = TestCluster::start(1);
+    let [first_key, second_key] = ["first.key", "cluster/operators/second.key"]
+        .map(|file| cluster.run_offline(&format!("init key {file}")).expect_success());
+    let first = format!("firm rotate-operator-key f01 --public-key {first_key}");
+    run_for_firms(&cluster, &first, 2..=6).expect_success();
+    // Ledger nodes serve a replaced key for 3 s, and refuse its connections afterwards.
+    let late_report = run_for_firms(&cluster, &first, 1..=1).expect_json();
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(run_for_firms(&cluster, &first, 1..=1).expect_json(), late_report);
+
+    let keys = cluster.run_offline("init key ledger.key --ledger").expect_success();
+    let keys = keys.replacen('\n', " --consensus-key ", 1);
+    let second = format!("firm rotate-keys f01 --ledger-key {keys} --operator-key {second_key}");
+    run_for_firms(&cluster, &second, 2..=6).expect_success();
+    run_for_firms(&cluster, &second, 1..=1).expect_success();
+    run_for_firms(&cluster, &format!("{first} --timeout 5"), 1..=1).expect_error(&["operator"]);
+}
+
+#[test]
 fn move_of_a_ledger_node_to_its_addresses_withdraws_another() {
     let cluster = TestCluster::start(1);
     let firm = cluster.run_command("firm list").expect_rows().remove(0);
