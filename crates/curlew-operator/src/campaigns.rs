@@ -71,8 +71,9 @@ pub async fn follow_campaigns(
         let status = operators.get_status().await?;
         let selected = || status.campaigns.iter().filter(|campaign| is_selected(campaign));
         let running: Vec<_> = selected().filter(|it| it.end_time_ms.is_none()).collect();
+        let is_current = |&id: &AuditorId| operators.network().is_current(NodeId::Auditor(id));
         let is_stranded_drain = |it: &&CampaignStatus| {
-            matches!(it.purpose, Purpose::Drain(_))
+            matches!(&it.purpose, Purpose::Drain(leavers) if leavers.iter().any(is_current))
                 && it.end_time_ms.is_some()
                 && it.stranded_count > 0
         };

@@ -15,7 +15,7 @@ use crate::campaigns::follow_campaigns;
 use crate::cluster::{LocalCluster, Operation, Role};
 use crate::deployment::PublicPart;
 use crate::membership::{POLL_INTERVAL, start_nodes, wait_for_reports};
-use crate::operators::Operators;
+use crate::operators::{ConcurrentChange, Operators};
 use crate::progress;
 
 /// The output of a command that changes a firm.
@@ -83,6 +83,7 @@ pub async fn add_firm(
     }
     let report = create_report(operators, firm, wait).await?;
     operation.map(Operation::finish).transpose()?;
+    operators.check_joiner(Some(NodeId::Ledger(firm)), &name)?;
     Ok(report)
 }
 
@@ -116,8 +117,7 @@ pub async fn rotate_keys(
         !(wait && is_own_key),
         "--wait needs a connection that outlasts the rotated operator key"
     );
-    approve_keys(operators, firm, keys).await?;
-    create_report(operators, firm, wait).await
+    change_firm(operators, firm, list_key_changes(firm, keys), wait).await
 }
 
 /// Gives a firm of a local cluster new keys, and restarts its ledger node once they are in force.
@@ -141,12 +141,16 @@ pub async fn rotate_local_keys(
     let ledger_keys = [keystore.public_key(), curlew_node::derive_consensus_key(&keystore)];
     if operators.network().get_public_key(NodeId::Ledger(firm)) != Some(ledger_keys[0]) {
         let operator_key = Some(cluster.stage_operator_key(&name)?.public_key());
-        approve_keys(operators, firm, FirmKeys { ledger_keys, operator_key }).await?;
+        operators
+            .change_roster(list_key_changes(firm, FirmKeys { ledger_keys, operator_key }))
+            .await?;
     }
     // Until the epoch starts, the ledger may need the votes of the previous key.
     let report = create_report(operators, firm, true).await?;
     operators.cluster.iter().try_for_each(|cluster| cluster.install_operator_key(&name))?;
     start_nodes(operators, &[&node.name]).await?;
+    let key = operators.network().get_public_key(NodeId::Ledger(firm));
+    ensure!(key == Some(ledger_keys[0]), ConcurrentChange);
     Ok(report)
 }
 
@@ -158,21 +162,29 @@ pub async fn move_ledger_node(
     wait: bool,
 ) -> anyhow::Result<FirmReport> {
     let change = RosterChange::MoveLedgerNode { firm, ledger_address, consensus_address };
-    operators.change_roster(vec![change]).await?;
-    create_report(operators, firm, wait).await
+    change_firm(operators, firm, vec![change], wait).await
 }
 
-async fn approve_keys(
+/// Approves `changes` of `firm`, and fails if a decision withdraws one before their epoch starts.
+async fn change_firm(
     operators: &mut Operators,
     firm: FirmId,
-    keys: FirmKeys,
-) -> anyhow::Result<()> {
+    changes: Vec<RosterChange>,
+    wait: bool,
+) -> anyhow::Result<FirmReport> {
+    operators.change_roster(changes.clone()).await?;
+    let report = create_report(operators, firm, wait).await?;
+    ensure!(changes.iter().all(|it| it.is_in_force(operators.network())), ConcurrentChange);
+    Ok(report)
+}
+
+fn list_key_changes(firm: FirmId, keys: FirmKeys) -> Vec<RosterChange> {
     let FirmKeys { ledger_keys: [ledger_key, consensus_key], operator_key } = keys;
     let mut changes = vec![RosterChange::RotateLedgerKeys { firm, ledger_key, consensus_key }];
     changes.extend(
         operator_key.map(|public_key| RosterChange::RotateOperatorKey { firm, public_key }),
     );
-    operators.change_roster(changes).await
+    changes
 }
 
 /// Waits until the roster's ledger nodes hold the beacon key and order the blocks.

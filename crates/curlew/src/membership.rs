@@ -85,10 +85,7 @@ pub async fn change_membership(
         }
     };
     let AuditorChange { joiners, leavers, .. } = motion.clone();
-    for joiner in &joiners {
-        let admitted = operators.network().find_joiner(joiner);
-        operators.check_joiner(admitted.map(NodeId::Auditor), &joiner.name)?;
-    }
+    check_joiners(operators, &joiners)?;
     let may_repeat_loss = |firm| motion.may_repeat_unrecorded_loss(operators.network(), firm);
     let validation =
         if operators.superseded_height == Some(0) && lost_firm.is_some_and(may_repeat_loss) {
@@ -148,11 +145,20 @@ pub async fn change_membership(
     if let Some(joiner) = find_cancelled(network) {
         bail!("the replacement is cancelled: {} was removed before it reported", joiner.name);
     }
+    check_joiners(operators, &joiners)?;
     Ok(MembershipReport {
         roster_version: network.roster_id().version,
         added: joiners.into_iter().map(|auditor| auditor.name).collect(),
         removed: leavers.iter().map(|&id| network.get_name(NodeId::Auditor(id))).collect(),
         campaigns,
+    })
+}
+
+/// Fails if one of `joiners` has been admitted and removed again.
+fn check_joiners(operators: &Operators, joiners: &[Auditor]) -> anyhow::Result<()> {
+    joiners.iter().try_for_each(|joiner| {
+        let admitted = operators.network().find_joiner(joiner);
+        operators.check_joiner(admitted.map(NodeId::Auditor), &joiner.name)
     })
 }
 

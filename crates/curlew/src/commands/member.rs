@@ -114,6 +114,7 @@ async fn add_member(
     }
     let report = create_report(operators, id, wait).await?;
     operation.map(Operation::finish).transpose()?;
+    operators.check_joiner(Some(NodeId::Gateway(id)), &member.name)?;
     let policy = operators.session.ledger.policy().map(|loaded| loaded.compiled.policy());
     let rows = policy.iter().flat_map(|policy| policy.limit_rows());
     if !rows.map(|row| row.member).any(|sender| sender.is_none_or(|sender| sender == id)) {

@@ -18,7 +18,7 @@ fn format_command(command: &str, firms: RangeInclusive<u8>) -> String {
     format!("{command} --output json{configs}")
 }
 
-fn run_for_firms(cluster: &TestCluster, command: &str, firms: RangeInclusive<u8>) -> Execution {
+pub fn run_for_firms(cluster: &TestCluster, command: &str, firms: RangeInclusive<u8>) -> Execution {
     cluster.run_offline(&format_command(command, firms))
 }
 
@@ -31,7 +31,7 @@ fn list_approvals(cluster: &TestCluster) -> Vec<Value> {
 }
 
 /// Starts `command` for f02 to f05, and waits until their approvals are pending.
-fn start_approval(cluster: &TestCluster, command: &str) -> BackgroundProcess {
+pub fn start_approval(cluster: &TestCluster, command: &str) -> BackgroundProcess {
     let mut command = cluster.build_command(&format_command(command, 2..=5));
     let process =
         BackgroundProcess::spawn(command.stderr(Stdio::null()), &cluster.get_path("approval.out"));

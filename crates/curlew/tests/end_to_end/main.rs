@@ -38,6 +38,7 @@ mod reaudit_stall;
 mod receiver_privacy;
 mod refusals;
 mod replicas;
+mod roster_waits;
 mod screening;
 mod statement_order;
 mod statements;

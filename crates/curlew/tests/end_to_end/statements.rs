@@ -110,8 +110,8 @@ fn submission_outlasts_a_ledger_stall_in_each_of_its_reads() {
     let cases = [("csv", "balances.csv"), ("xml", "statement.xml --member m02")];
     let processes = cases.map(|(name, arguments)| {
         let mut command = cluster.build_cluster_command(&format!("statement submit {arguments}"));
-        command.stderr(std::fs::File::create(cluster.get_path(&format!("{name}.err"))).unwrap());
-        (name, BackgroundProcess::spawn(&mut command, &cluster.get_path(&format!("{name}.out"))))
+        command.stderr(std::fs::File::create(cluster.get_path(format!("{name}.err"))).unwrap());
+        (name, BackgroundProcess::spawn(&mut command, &cluster.get_path(format!("{name}.out"))))
     });
     for (name, _) in &processes {
         let stderr = wait_until("the command reports the stall", || {
