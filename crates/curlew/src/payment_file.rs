@@ -5,7 +5,8 @@ mod former_ids;
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Cursor, Read, Seek};
+use std::io::{self, Cursor, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -52,6 +53,18 @@ pub struct PaymentFile {
 enum Content {
     File { file: File, revision: (u64, SystemTime) },
     Memory(Arc<[u8]>),
+}
+
+/// Has its own offset. The clones of a [`File`] share theirs, and an abandoned parser reads on for a chunk.
+struct PositionalReader {
+    file: File,
+    offset: u64,
+}
+
+impl Read for PositionalReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
+    }
 }
 
 /// The result of checking a whole file.
@@ -203,9 +216,7 @@ impl PaymentFile {
     pub fn open_source(&self) -> io::Result<Box<dyn Read + Send>> {
         Ok(match &self.content {
             Content::File { file, .. } => {
-                let mut file = file.try_clone()?;
-                file.rewind()?;
-                Box::new(file)
+                Box::new(PositionalReader { file: file.try_clone()?, offset: 0 })
             }
             Content::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
         })
@@ -328,6 +339,17 @@ fn buffer_pipe(pipe: impl Read) -> anyhow::Result<Content> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sources_of_one_file_have_independent_offsets() {
+        let temporary_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&temporary_file, "abcdef").unwrap();
+        let file = PaymentFile::open(temporary_file.path(), PaymentOptions::default()).unwrap();
+        let mut first = file.open_source().unwrap();
+        first.read_exact(&mut [0; 2]).unwrap();
+        let second = file.open_source().unwrap();
+        assert_eq!([first, second].map(|it| io::read_to_string(it).unwrap()), ["cdef", "abcdef"]);
+    }
 
     const HEADER: &str =
         "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
