@@ -9,6 +9,7 @@ mod identifier;
 mod iso20022;
 mod limits;
 mod member_codes;
+mod payment_ids;
 mod payments;
 mod sanctions;
 mod source;
@@ -21,6 +22,7 @@ pub use balances::{
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
+pub use payment_ids::read_payment_ids;
 pub use payments::{
     FORMER_FIELDS_COLUMN, LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin,
     PaymentReader, PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell,

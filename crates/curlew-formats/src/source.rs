@@ -42,7 +42,21 @@ impl<'a> Source<'a> {
         Self::new(File::open(path)?)
     }
 
-    pub(crate) fn new(mut reader: impl Read + Send + 'a) -> Result<Self, InputError> {
+    pub(crate) fn new(reader: impl Read + Send + 'a) -> Result<Self, InputError> {
+        let source = Self::decode_text(reader)?;
+        if source.prefix.trim_ascii().is_empty() {
+            return Err(InputError::new("the file is empty"));
+        }
+        if source.prefix.starts_with(b"PK\x03\x04") {
+            return Err(InputError::new(
+                "the file is a workbook or ZIP archive, expected CSV or XML",
+            ));
+        }
+        Ok(source)
+    }
+
+    /// Like [`Self::new`], but any content is valid.
+    pub(crate) fn decode_text(mut reader: impl Read + Send + 'a) -> Result<Self, InputError> {
         let mut raw_prefix = Vec::new();
         reader.by_ref().take(PREFIX_BYTES).read_to_end(&mut raw_prefix)?;
         let declared_encoding = find_declared_encoding(&raw_prefix);
@@ -62,14 +76,6 @@ impl<'a> Source<'a> {
             .build(bytes);
         let mut prefix = Vec::new();
         remainder.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
-        if prefix.trim_ascii().is_empty() {
-            return Err(InputError::new("the file is empty"));
-        }
-        if prefix.starts_with(b"PK\x03\x04") {
-            return Err(InputError::new(
-                "the file is a workbook or ZIP archive, expected CSV or XML",
-            ));
-        }
         Ok(Self {
             prefix,
             remainder: Box::new(remainder),

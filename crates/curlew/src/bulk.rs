@@ -205,6 +205,26 @@ pub async fn send_by_member<T, U>(
     Ok(items.into_iter().zip(outputs).map(|(item, (_, output))| (item, output)).collect())
 }
 
+/// Assigns consecutive payments to requests that stay below a gateway's limit on a body.
+#[derive(Clone, Default)]
+pub struct RequestSplitter {
+    request_index: usize,
+    payment_count: usize,
+    byte_count: usize,
+}
+
+impl RequestSplitter {
+    /// Returns the index of the request of `payment`, which has at most `max_payment_count` payments.
+    pub fn assign_request(&mut self, payment: &PaymentRecord, max_payment_count: usize) -> usize {
+        if self.payment_count == max_payment_count || self.byte_count >= MAX_CHUNK_BYTES {
+            *self = Self { request_index: self.request_index + 1, ..Self::default() };
+        }
+        self.payment_count += 1;
+        self.byte_count += serde_json::to_vec(payment).expect("a record has only text").len();
+        self.request_index
+    }
+}
+
 /// The response to a request for several advices.
 pub type AdviceResults = Result<Vec<Result<Advice, Problem>>, ClientError>;
 

@@ -2,18 +2,21 @@
 
 mod verification;
 
+use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_client::Client;
-use curlew_client::api::{AdviceQuery, Problem};
+use curlew_client::api::{AdviceQuery, MAX_PAYMENT_COUNT, Problem};
 use curlew_rules::PaymentRecord;
 use futures::{TryStreamExt, stream};
 
 use self::verification::{VerifyArguments, run_verify};
 use super::arguments::{PaymentFileArguments, TargetArguments};
-use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, create_all_advices, send_by_member};
+use crate::bulk::{
+    ArrayWriter, CHUNK_CONCURRENCY, RequestSplitter, create_all_advices, send_by_member,
+};
 use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
 use crate::payment_file::PaymentFile;
@@ -115,7 +118,22 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     file.resolve_former_ids(&gateways).await?;
     let single = if arguments.all { None } else { Some(select_payment(arguments, &file).await?) };
     let send_request = async |client: &Client, payments: Vec<&PaymentRecord>| {
-        create_all_advices(&payments, async |it| client.create_advices(it, &query).await).await
+        let (mut splitter, mut requests) =
+            (RequestSplitter::default(), BTreeMap::<_, Vec<_>>::new());
+        for payment in payments {
+            requests
+                .entry(splitter.assign_request(payment, MAX_PAYMENT_COUNT))
+                .or_default()
+                .push(payment);
+        }
+        let mut results = Vec::new();
+        for request in requests.values() {
+            results.extend(
+                create_all_advices(request, async |it| client.create_advices(it, &query).await)
+                    .await?,
+            );
+        }
+        Ok(results)
     };
     let create_advices = |payments| {
         send_by_member(&gateways, payments, |it: &PaymentRecord| &it.member, send_request)
@@ -140,18 +158,17 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
             )
         })
         .try_flatten();
-    let chunk_length = if arguments.compact {
-        curlew_client::api::MAX_PAYMENT_COUNT
-    } else {
-        CERTIFIED_CHUNK_LENGTH
-    };
+    let chunk_length = if arguments.compact { MAX_PAYMENT_COUNT } else { CERTIFIED_CHUNK_LENGTH };
     let chunks = payments.try_chunks(chunk_length).map_err(|error| error.1);
     let mut results = pin!(chunks.map_ok(create_advices).try_buffered(CHUNK_CONCURRENCY));
     let (mut writer, mut error_count) = (ArrayWriter::open_stdout(), 0);
+    let mut positions = HashSet::new();
     while let Some(chunk) = results.try_next().await? {
         for (PaymentRecord { payment_id, .. }, result) in chunk {
             error_count += u64::from(result.is_err());
             match result {
+                // The receiver would report the advice of a repeated row as a replay.
+                Ok(advice) if !positions.insert(advice.position) => {}
                 Ok(advice) => writer.write_document(&advice)?,
                 Err(problem) => print_notice!("error: payment {payment_id:?}: {}", problem.detail),
             }

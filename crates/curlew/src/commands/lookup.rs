@@ -1,12 +1,12 @@
 //! `curlew lookup`.
 
-use std::io::{BufRead, BufReader};
 use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
+use curlew_formats::read_payment_ids;
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_rules::MemberId;
 use futures::stream::{self, LocalBoxStream};
@@ -174,11 +174,8 @@ fn read_payment_keys<'a>(
 
 fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks<'static>> {
     let context = format!("cannot read {}", file.path().display());
-    let lines = BufReader::new(file.open_source()?).lines();
-    let keys =
-        lines.filter(|line| !line.as_ref().is_ok_and(|it| it.trim().is_empty())).map(move |line| {
-            let line = line.with_context(|| context.clone())?;
-            Ok((member.clone(), line.trim_start_matches('\u{feff}').to_owned()))
-        });
+    let ids =
+        read_payment_ids(file.open_source()?).map_err(|error| error.with_path(file.path()))?;
+    let keys = ids.map(move |id| Ok((member.clone(), id.with_context(|| context.clone())?)));
     Ok(stream::iter(keys).chunks(CHUNK_ID_COUNT).map(anyhow::Result::from_iter).boxed_local())
 }

@@ -11,12 +11,12 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use crate::bulk::RequestSplitter;
 use crate::gateways::Gateways;
 use crate::payment_file::{MAX_ERROR_COUNT, Row};
 
 /// Below the number of unfinished payments at which a gateway responds with 429.
 const MAX_MEMBER_PAYMENT_COUNT: usize = 45_056;
-/// Keeps a request of large payments below the gateway's limit on a body.
 const MAX_REQUEST_PAYMENT_COUNT: usize = 1024;
 
 /// What is known about one submitted payment.
@@ -78,13 +78,12 @@ impl ChunkSender {
     pub async fn send_chunk(self: Arc<Self>, rows: Vec<Row>) -> anyhow::Result<ChunkResult> {
         let start = Instant::now();
         let mut requests: BTreeMap<(MemberId, usize), Request> = BTreeMap::new();
-        let mut row_counts = vec![0; self.permits.len()];
+        let mut splitters = vec![RequestSplitter::default(); self.permits.len()];
         for (index, (line, record)) in rows.into_iter().enumerate() {
             let member = self.gateways.find_member(&record.member)?;
-            let row_count = &mut row_counts[usize::from(member.0)];
-            let request =
-                requests.entry((member, *row_count / MAX_REQUEST_PAYMENT_COUNT)).or_default();
-            *row_count += 1;
+            let request_index =
+                splitters[usize::from(member.0)].assign_request(&record, MAX_REQUEST_PAYMENT_COUNT);
+            let request = requests.entry((member, request_index)).or_default();
             request.reports.push(PaymentReport {
                 line,
                 member,

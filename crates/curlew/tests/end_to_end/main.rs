@@ -28,6 +28,7 @@ mod offline;
 mod omissions;
 mod operator_reads;
 mod outcome_history;
+mod payment_files;
 mod plain_client;
 mod policy;
 mod privacy;

@@ -1,0 +1,48 @@
+//! Every command that reads a member's payments takes what `submit` takes and prints.
+
+use serde_json::json;
+
+use crate::harness::{PAYMENT_HEADER, TestCluster, select_columns};
+
+#[test]
+fn repeated_row_gets_one_advice() {
+    let cluster = TestCluster::start(1);
+    let rows = ["a", "b", "a"].map(|id| format!("{id},m01,m02,D,C,1.00,EUR,2027-01-08"));
+    cluster.write_payments("p.csv", &rows);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    let advices = cluster.run_command("advice create p.csv --all").expect_success();
+    cluster.write_file("advices.json", advices);
+    assert_eq!(cluster.run_command("advice verify advices.json").expect_rows().len(), 2);
+}
+
+#[test]
+fn large_payments_are_split_into_requests_below_the_body_limit() {
+    let cluster = TestCluster::start(1);
+    let names =
+        Vec::from_iter(('a'..='t').map(|it| format!("{}{it}", "公司".repeat(250)))).join(";");
+    let row_count = curlew_client::api::MAX_BODY_BYTES / names.len() + 1;
+    let rows = (0..row_count).map(|id| format!("\np{id},m01,m02,D,C,1.00,EUR,2027-01-08,{names}"));
+    cluster.write_file("p.csv", format!("{PAYMENT_HEADER},other_names{}", String::from_iter(rows)));
+    for command in ["submit p.csv --wait", "advice create p.csv --all --compact"] {
+        assert_eq!(cluster.run_command(command).expect_rows().len(), row_count, "{command}");
+    }
+}
+
+#[test]
+fn lookup_reads_the_ids_that_submit_prints_in_any_encoding() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["-Nx4,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    let table = cluster.run_command("submit p.csv --wait --output csv").expect_success();
+    let text = format!("\u{feff}{}\r\n", table.split(',').find(|it| it.ends_with("-Nx4")).unwrap());
+    let utf16_bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [text.into_bytes(), utf16_bytes] {
+        cluster.write_file("ids.txt", bytes);
+        let rows = cluster.run_command("lookup ids.txt --ids --member m01").expect_rows();
+        assert_eq!(
+            json!(select_columns(&rows, &["payment_id", "status"])),
+            json!([["-Nx4", "accepted"]])
+        );
+    }
+    cluster.write_file("ids.txt", "\n");
+    assert!(cluster.run_command("lookup ids.txt --ids --member m01").expect_rows().is_empty());
+}
