@@ -59,7 +59,7 @@ pub struct CampaignSummary {
     pub awaiting_retry: u64,
     /// The transactions that cannot move because they have fewer than 4 holders.
     pub stranded_transactions: u64,
-    /// The transactions that moved from 4 holders without a check.
+    /// The transactions that moved from 4 or 5 holders without a check.
     pub unverified_transactions: u64,
     /// The transactions whose authenticators showed in a repair that one of their holders lies.
     pub failed_repair_tags: u64,

@@ -127,7 +127,7 @@ pub struct TransactionHolders {
     pub generation: u64,
     /// The holders that acknowledged their shares and, as far as the ledger knows, still have them.
     pub live_holders: Vec<String>,
-    /// Whether the transaction was ever reshared from 4 holders without a check, so that one of them
-    /// could have changed its record.
+    /// Whether the transaction was ever reshared from 4 or 5 holders without a check, so that liars
+    /// among them could have changed its record.
     pub unverified: bool,
 }

@@ -59,7 +59,7 @@ pub struct ReauditVerdict {
     pub member: String,
     /// `pass` or `fail`.
     pub verdict: Verdict,
-    /// Whether the record was reshared from 4 holders without a check.
+    /// Whether the record was reshared from 4 or 5 holders without a check.
     pub unverified: bool,
     /// Whether the reshared record does not match its authenticator, so that the rule fails without an
     /// evaluation. The member has cheated, or auditors have changed the record.
@@ -73,7 +73,7 @@ pub struct LatestReaudit {
     pub policy_version: u64,
     /// `pass` or `fail`.
     pub verdict: Verdict,
-    /// Whether the record was reshared from 4 holders without a check.
+    /// Whether the record was reshared from 4 or 5 holders without a check.
     pub unverified: bool,
     /// Whether the rule fails because the reshared record does not match its authenticator.
     pub unauthenticated: bool,

@@ -146,7 +146,7 @@ pub struct ReauditResult {
     pub position: u64,
     /// Whether the rule passes.
     pub passes: bool,
-    /// Whether the record was reshared from 4 holders without a check.
+    /// Whether the record was reshared from 4 or 5 holders without a check.
     pub is_unverified: bool,
 }
 

@@ -191,7 +191,7 @@ pub struct Holders {
     pub generation: u64,
     /// Those that acknowledged their shares and have not lost them, by seat.
     pub live: Vec<AuditorId>,
-    /// Whether the transaction was ever reshared from 4 holders without a check.
+    /// Whether the transaction was ever reshared from 4 or 5 holders without a check.
     pub is_unverified: bool,
 }
 

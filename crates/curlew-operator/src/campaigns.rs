@@ -21,7 +21,7 @@ const MIN_BLOCKING_FIRM_COUNT: usize = 4;
 fn print_warnings(campaign: &CampaignSummary) {
     for (count, problem) in [
         (campaign.stranded_transactions, "have fewer than 4 holders and cannot move"),
-        (campaign.unverified_transactions, "moved from 4 holders without a check"),
+        (campaign.unverified_transactions, "moved from 4 or 5 holders without a check"),
         (
             campaign.failed_repair_tags,
             "do not match their authenticators, so one of their holders lies",
@@ -48,8 +48,8 @@ pub fn describe_job_faults(
     let firms = BTreeSet::from_iter(suspended.iter().map(|&auditor| network.get_firm(auditor)));
     if firms.len() >= MIN_BLOCKING_FIRM_COUNT {
         faults.push(format!(
-            "{} are suspended, and a transaction can depend on them; start them, or run \
-             `curlew auditor replace NAME --lost`",
+            "{} are suspended, and a transaction can depend on them; start them, or if a disk is \
+             gone, run `curlew auditor replace NAME --lost`",
             Vec::from_iter(suspended.iter().map(get_name)).join(", ")
         ));
     }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Extension, Seat};
-use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
+use curlew_history::{
+    Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD,
+};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::Completion;
@@ -251,8 +253,19 @@ impl Simulation {
         self.generations.moved.insert(position, generation);
     }
 
+    /// Whether a liar gets seats in `plan`, and the active auditors that take part span only 7 firms.
+    fn has_unavoidable_liar(&self, plan: &Plan) -> bool {
+        let network = self.network();
+        let receivers = Vec::from_iter(network.auditors().filter(|id| !plan.excluded.contains(id)));
+        let participants = receivers.iter().chain(&plan.holders).chain(&plan.non_holders);
+        let firms = participants.filter(|&&id| self.is_active(id)).map(|&id| network.get_firm(id));
+        BTreeSet::from_iter(firms).len() <= PROMISED_COMMITTEE_SIZE
+            && receivers.iter().any(|&id| !self.is_honest_in_jobs(id))
+    }
+
     /// A row moves without a check only from 4 holders, or from 5 if its plan at `height` evicts or
-    /// omits another, and only if its tags are not proved or that plan forces it.
+    /// omits another, and only if its tags are not proved or that plan forces it. It also moves
+    /// from 5 if a liar has a seat in every committee.
     fn check_unverified_row(&mut self, position: u64, previous: &Generation, height: u64) {
         let mut plans = self.generations.plans[&height].iter();
         let plan = plans.find(|plan| plan.positions.iter().any(|it| it == position));
@@ -282,7 +295,11 @@ impl Simulation {
         let has_valid_tags =
             (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
         let needs_tags = has_valid_tags && plan.repair_mode != RepairMode::AssumeLoss;
-        if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags {
+        let is_uncheckable =
+            self.has_unavoidable_liar(plan) && holder_count <= PROMISED_THRESHOLD + 1;
+        if !is_uncheckable
+            && (holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags)
+        {
             let description = format!(
                 "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"
             );

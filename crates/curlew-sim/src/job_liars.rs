@@ -128,7 +128,9 @@ impl Simulation {
             PostBody::UnreachablePeers { unreachable, .. } => *unreachable = vec![first, second],
             PostBody::Census(held) => *held = Default::default(),
             PostBody::Reshare(
-                ResharePost::Claim(claim) | ResharePost::OldSharesReceived(claim),
+                ResharePost::Claim(claim)
+                | ResharePost::OldSharesReceived(claim)
+                | ResharePost::NoFurtherHolder(claim),
             ) => *claim = positions,
             PostBody::Reshare(ResharePost::Frozen | ResharePost::TagsCheckedV1(..)) => {}
             PostBody::Reshare(

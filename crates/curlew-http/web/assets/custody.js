@@ -26,7 +26,7 @@ function listProblems(campaign) {
   const problems = [
     [campaign.awaiting_retry, "Awaiting a retry"],
     [campaign.stranded_transactions, "Stranded with fewer than 4 holders"],
-    [campaign.unverified_transactions, "Moved from 4 holders without a check"],
+    [campaign.unverified_transactions, "Moved from 4 or 5 holders without a check"],
     [campaign.failed_repair_tags, "Do not match their authenticators"],
   ];
   return problems.flatMap(([count, label]) => (count > 0 ? `${label}: ${formatCount(count)}` : []));

@@ -156,13 +156,17 @@ impl<'a> Assignment<'a> {
     /// Whether a row's holders are down to 4 for good. It waits for a fifth that is only away, unless
     /// the plan is urgent, because the member can give a liar the keys of the tags.
     pub(super) fn has_only_four_holders(&self, info: &RowInfo) -> bool {
-        let holders = info.get_live_seats(&self.selector.losses);
+        let holders = self.list_remaining_holders(info);
+        holders.iter().filter(|(_, id)| !self.plan.evicted.contains(id)).count() == THRESHOLD
+    }
+
+    /// Returns the holders of a row that have no recorded loss, and have not denied having its share.
+    pub(super) fn list_remaining_holders(&self, info: &RowInfo) -> Seats {
         let is_gone = |auditor| {
-            self.plan.evicted.contains(&auditor)
-                || self.is_corrupt(auditor, info.position)
+            self.is_corrupt(auditor, info.position)
                 || self.plan.non_holders.binary_search(&auditor).is_ok()
         };
-        holders.filter(|&(_, auditor)| !is_gone(auditor)).count() == THRESHOLD
+        info.get_live_seats(&self.selector.losses).filter(|&(_, id)| !is_gone(id)).collect()
     }
 
     /// Returns the holders of a row that are left out on evidence that 2 liars could have fabricated.

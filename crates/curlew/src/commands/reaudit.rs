@@ -229,8 +229,8 @@ fn explain_stall(session: &LedgerSession, status: &ReauditStatus) -> String {
         Vec::from_iter(suspended.map(|&id| session.network().get_name(NodeId::Auditor(id))));
     let cause = match (status.retry_count, names.is_empty()) {
         (_, false) => format!(
-            "an evaluation needs 7 running holders, and {} are suspended. Start them, or run \
-             `curlew auditor replace NAME --lost`",
+            "an evaluation needs 7 running holders, and {} are suspended. Start them, or if a disk \
+             is gone, run `curlew auditor replace NAME --lost`",
             names.join(", ")
         ),
         (0, true) => {
@@ -397,7 +397,7 @@ impl MarkCounts {
     fn print_warnings(&self) {
         if let count @ 1.. = self.unverified {
             print_notice!(
-                "warning: {count} verdicts are on records that moved from 4 holders without a check"
+                "warning: {count} verdicts are on records that moved from 4 or 5 holders without a check"
             );
         }
         if let count @ 1.. = self.unauthenticated {

@@ -103,7 +103,8 @@ pub fn describe_blockage(network: &Network, blockage: &Blockage) -> Option<Value
         "wait for the holders' votes, and check the links between them".into()
     } else {
         format!(
-            "only {} claim position {first_position}; if no repair follows, declare its other holders lost",
+            "only {} claim position {first_position}; keep their disks, and if no repair follows, add a \
+             firm with an auditor, or replace a suspect without --lost",
             Vec::from_iter(claimants.iter().map(get_name)).join(", ")
         )
     };
@@ -113,4 +114,21 @@ pub fn describe_blockage(network: &Network, blockage: &Blockage) -> Option<Value
         "absent_auditors": absent,
         "remedy": remedy,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::AuditorId;
+
+    use super::*;
+
+    #[test]
+    fn remedy_for_a_row_with_five_claimants_declares_no_loss() {
+        let genesis = serde_json::from_str(include_str!("../../../../fixtures/0.1.0/genesis.json"));
+        let network = Network::new(genesis.unwrap()).unwrap();
+        let claimants = (0..5).map(AuditorId).collect();
+        let blockage = Blockage { waiting: [1].into(), claimants, ..Blockage::default() };
+        let remedy = describe_blockage(&network, &blockage).unwrap()["remedy"].to_string();
+        assert!(!remedy.replace("without --lost", "").contains("lost"), "{remedy}");
+    }
 }

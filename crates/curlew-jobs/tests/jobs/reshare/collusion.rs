@@ -4,17 +4,16 @@ use curlew_crypto::{Element, Extension};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Placement;
 use curlew_proof::authenticator::create_authenticator;
-use curlew_sim::{Config, DiskState, Simulation};
+use curlew_sim::{Config, Simulation};
 use curlew_store::vault::{Provenance, Row};
 
-use super::disks::restart_auditors;
 use super::support::*;
 use crate::support::crash_auditors;
 
 /// The old holders deal their shares for the candidates.
 const SHARE_ROUND: u32 = CHECK_ROUND + 1;
 /// The new holders deal what they received in [`SHARE_ROUND`].
-const SUBSHARE_ROUND: u32 = CHECK_ROUND + 2;
+pub const SUBSHARE_ROUND: u32 = CHECK_ROUND + 2;
 
 type VectorSelector = fn(&mut Row) -> &mut Vec<Extension>;
 const RECORD: VectorSelector = |row| &mut row.record;
@@ -277,26 +276,4 @@ fn two_liars_without_the_keys_change_no_row_while_two_other_holders_are_down() {
         assert_eq!(network.get_refresh().unwrap().unverified_count, 0, "seed {seed}");
         network.assert_unchanged(7, &[]);
     }
-}
-
-/// Two of 7 auditors lose their disks, and a third withholds its messages of the tag check if it `is_lying`.
-fn repair_row_among_seven_firms(is_lying: bool) {
-    let mut network =
-        Network::from_config(Config { auditor_counts: vec![1; 7], ..create_config(0) }, 1);
-    network.simulation.set_fragment_filter(move |sender, _, fragment| {
-        !(is_lying && sender == AuditorId(2) && fragment.round > SUBSHARE_ROUND)
-    });
-    restart_auditors(&mut network.simulation, &[0, 1].map(AuditorId), DiskState::Empty, 120_000);
-    assert_eq!(network.simulation.list_rows()[&1].len(), 7, "the row is not repaired");
-}
-
-#[test]
-fn row_with_five_holders_is_repaired_among_seven_firms() {
-    repair_row_among_seven_firms(false);
-}
-
-#[test]
-#[should_panic(expected = "the row is not repaired")]
-fn known_issue_liar_among_seven_firms_blocks_no_repair_from_five_holders() {
-    repair_row_among_seven_firms(true);
 }

@@ -15,5 +15,6 @@ mod outages;
 mod placement;
 mod progress;
 mod retries;
+mod seven_firms;
 mod support;
 mod tags;

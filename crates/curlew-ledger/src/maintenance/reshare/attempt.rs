@@ -50,6 +50,9 @@ pub(super) struct Attempt {
     share_receipts: BTreeMap<AuditorId, PositionSet>,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     is_checkpoint_request: bool,
+    /// The posts [`ResharePost::NoFurtherHolder`].
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    rows_without_further_holder: BTreeMap<AuditorId, PositionSet>,
 }
 
 pub(super) struct Environment<'a> {
@@ -97,6 +100,12 @@ impl JobProtocol for Attempt {
                 if context.network.has_revised_rules() =>
             {
                 self.share_receipts.insert(auditor, positions);
+            }
+            (
+                Step::Storing(_) | Step::CheckingTags { .. },
+                ResharePost::NoFurtherHolder(positions),
+            ) if context.network.has_revised_rules() => {
+                self.rows_without_further_holder.insert(auditor, positions);
             }
             (Step::CheckingTags { round, .. }, ResharePost::TagsChecked(results)) => {
                 round.add_post(now, auditor, results);
@@ -226,6 +235,7 @@ impl Attempt {
             assignment: Assignment::default(),
             share_receipts: BTreeMap::new(),
             is_checkpoint_request: campaign.has_deadline(),
+            rows_without_further_holder: BTreeMap::new(),
         };
         (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
     }
@@ -307,6 +317,25 @@ impl Attempt {
         self.assignment.positions.iter().filter(is_reported).collect()
     }
 
+    /// Counts this attempt's abort, and returns those of the `inconclusive` rows that move without a tag check.
+    ///
+    /// Any new holder can prevent that check, and among 7 firms a lying one always has a seat. One liar cannot
+    /// change 5 values on a cubic, and 2 leave a row without a further holder only 3 honest shares in any case.
+    fn record_abort(&mut self, context: &Context<'_>, inconclusive: &PositionSet) -> PositionSet {
+        let reported = self.list_reported(context, &self.rows_without_further_holder, |set| set);
+        let positions = reported.subtract(&reported.subtract(inconclusive));
+        let is_counted = !positions.is_empty() && !context.is_congested();
+        let Some(abort_limit) = self.assignment.abort_limit.filter(|_| is_counted) else {
+            return PositionSet::default();
+        };
+        self.task.details.abort_count += 1;
+        if self.task.details.abort_count >= abort_limit {
+            positions
+        } else {
+            PositionSet::default()
+        }
+    }
+
     fn commit_rows(
         &mut self,
         context: &mut Context<'_>,
@@ -316,7 +345,6 @@ impl Attempt {
         tagged: &PositionSet,
         tag_results: &BTreeMap<AuditorId, TagResults>,
     ) -> Progress {
-        let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
         let passed = self.list_reported(context, tag_results, |post| &post.passed);
         // Waiting would not resolve a conflict, and would let a member stall every checkpoint.
         let conflicting = self.list_reported(context, tag_results, |post| &post.conflicting);
@@ -326,7 +354,10 @@ impl Attempt {
             true => conflicting.subtract(&failed_tags),
             false => conflicting.clone(),
         };
-        let unforced = positions.subtract(&unchecked).subtract(&markable);
+        let inconclusive = tagged.subtract(&passed).subtract(&failed_tags).subtract(&conflicting);
+        let uncheckable = self.record_abort(context, &inconclusive);
+        let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
+        let unforced = positions.subtract(&unchecked).subtract(&markable).subtract(&uncheckable);
         let forced = positions.subtract(&unforced).subtract(&passed);
         let rejected = tagged.subtract(&passed).subtract(&forced);
         let (positions, missing) = seats.select_held(&positions.subtract(&rejected));

@@ -24,6 +24,8 @@ use crate::result_budget::limit_partial_claims;
 /// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
 /// to a further committee.
 const MAX_EXCLUDED_FIRM_COUNT: usize = 3;
+/// So many failed attempts include one with the longest receive timeout.
+const MIN_ABORT_LIMIT: u32 = 3;
 pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
 
 pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
@@ -45,6 +47,9 @@ pub(super) struct Assignment {
     pub(super) may_miss_rows: bool,
     /// The part of the task that exceeds the job's size limit.
     pub(super) remainder: Option<ReshareTask>,
+    /// The result of [`get_abort_limit`].
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) abort_limit: Option<u32>,
 }
 
 /// What is fixed at the start of a job.
@@ -76,6 +81,17 @@ fn is_active(context: &Context<'_>, auditor: AuditorId) -> bool {
 
 fn can_form_committee(context: &Context<'_>, auditors: &BTreeSet<AuditorId>) -> bool {
     count_firms(context.network, auditors.iter().copied()) >= COMMITTEE_SIZE
+}
+
+/// Returns the number of a task's aborted tag checks after which no other committee is left to try. It is
+/// `None` if the authors of `claims` can form one without any given firm.
+fn get_abort_limit(context: &Context<'_>, claims: &Claims) -> Option<u32> {
+    let active = claims.keys().copied().filter(|&id| is_active(context, id));
+    // Each seat can need an attempt with another auditor of its firm.
+    let replacement_count =
+        if active.clone().count() > COMMITTEE_SIZE { COMMITTEE_SIZE } else { 0 };
+    (count_firms(context.network, active) == COMMITTEE_SIZE)
+        .then_some(MIN_ABORT_LIMIT + replacement_count as u32)
 }
 
 impl Planner {
@@ -122,6 +138,7 @@ impl Planner {
         let links = context.fault_table.links.list_broken(job, &claims.keys().copied().collect());
         let cover = self.select_cover(context, task, &claims, &links);
         let receivers = self.select_receivers(context, task, &claims, suspects, (&links, &cover));
+        let abort_limit = get_abort_limit(context, &claims);
         // Most rows move without omitting a holder, which weakens their check.
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
         // Before the first attempt, the evidence is against a firm's suspects only.
@@ -146,6 +163,7 @@ impl Planner {
         let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
             return (assignment, None);
         };
+        assignment.abort_limit = abort_limit;
         assignment.excluded = network.auditors().filter(|id| !receivers.contains(id)).collect();
         let is_participant = |id: &_| claims.contains_key(id) || receivers.contains(id);
         assignment.participants = network.auditors().filter(is_participant).collect();

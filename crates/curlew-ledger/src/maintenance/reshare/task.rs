@@ -105,6 +105,10 @@ pub(super) struct ReshareDetails {
     /// The sum of [`Progress::named_firms`] over all attempts since `first_failure_ms`.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     report_counts: BTreeMap<FirmId, u64>,
+    /// The attempts in which only 7 firms could take seats, and a row without a further holder got no result
+    /// from its tag check.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) abort_count: u32,
 }
 
 impl ReshareDetails {
@@ -130,7 +134,7 @@ impl ReshareDetails {
 
 impl TaskDetails for ReshareDetails {
     fn split_off(&mut self, _: u64) -> Self {
-        Self { exception_count: 0, failed_tag_count: 0, ..self.clone() }
+        Self { exception_count: 0, failed_tag_count: 0, abort_count: 0, ..self.clone() }
     }
 }
 

@@ -35,7 +35,7 @@ pub struct ReauditClaims {
     pub policy_version: u64,
     /// The result.
     pub verdict: FinalVerdict,
-    /// Whether the record was reshared from 4 holders without a check.
+    /// Whether the record was reshared from 4 or 5 holders without a check.
     pub unverified: bool,
     /// [`super::Verdict::is_unauthenticated`].
     pub unauthenticated: bool,

@@ -29,7 +29,7 @@ pub struct Verdict {
     pub member: MemberId,
     /// Whether the rule passes.
     pub passes: bool,
-    /// Whether the record was reshared from 4 holders without a check.
+    /// Whether the record was reshared from 4 or 5 holders without a check.
     pub is_unverified: bool,
     /// Whether the reshared record does not match its authenticator, so that the rule fails without an
     /// evaluation. The member has cheated, or auditors have changed the record.

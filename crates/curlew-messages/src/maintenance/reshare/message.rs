@@ -228,4 +228,7 @@ pub enum ResharePost {
     /// For the tag check of these rows, the auditor has the dealings of all old holders, which are 6 or 7
     /// with the omitted ones. No step waits for this post.
     OldSharesReceived(PositionSet),
+    /// These rows await the tag check, have 5 old values on one cubic, and have no further holder. No step
+    /// waits for this post.
+    NoFurtherHolder(PositionSet),
 }
