@@ -2,6 +2,7 @@
 
 mod authenticators;
 mod close_order;
+mod comparisons;
 mod corruption;
 mod days;
 mod dealings;
