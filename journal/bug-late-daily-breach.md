@@ -59,3 +59,19 @@ The [order of checkpoints](bug-second-closing-date-shows-breach-late.md) also re
 The cost is that an attempt that fails its checks has already spent CPU on comparisons. The second case remains; see
 `known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers`. Extending a failed checkpoint's range would remove one computation there, but none if the crash is in the
 second checkpoint, so it was not built.
+
+### A third path (not kept)
+
+A computation takes about 22 s, and a crash fails an attempt after 3 to 15 s. A crash late in the breach's own checkpoint therefore costs three computations, which no planning avoids:
+`known_issue_breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkpoint`. About 8 s of a computation are rounds in which a connection and its tunnel both stall,
+so a prototype sent each fragment through two tunnels with different relays.
+
+| variant, seeds 0 to 19, with a cut-off and a new policy | crash in the previous checkpoint | crash 12 s into the breach's own |
+| --- | --- | --- |
+| one tunnel (kept) | 53 to 82 s; 12 fail | 54 to 73 s; 16 fail |
+| two tunnels after the first outlier | 46 to 58 s; none fails | 50 to 73 s; 7 fail |
+| two tunnels from the first round, on every network | not run | 49 to 60 s; 1 fails |
+| a simulator in which relayed packets have no outliers, as the limit of further paths | not run | 43 to 51 s; none fails |
+
+Neither prototype removes the issue. With them a fragment crosses five links instead of three, after any wait of 400 ms or always, and the comparisons of 40 members send 191 MB on one path.
+A loaded network has such waits without outliers, and the effect there was not measured. A fix needs fewer rounds as well: the comparisons take about 50.

@@ -5,7 +5,7 @@ A model that wrote none of them tried to refute each argument, against the brief
 | case | result | reason or fix |
 | --- | --- | --- |
 | [A gateway that is killed within 2 s of an acceptance lacks the verdict in a stall.](bug-no-verdict-without-dealing-process.md) | **refuted** | The brief asks only for 4 reachable holders, and a flush costs only speed. In the gateway's `acceptance_relay.rs`, store each acceptance at once. Give the index a count of flushed writes, and let `payments.rs` report `accepted` only after that flush, or a recorded verdict. If only votes show the acceptance, report it once 4 are stored. About 120 lines; a stalled disk then delays answers in a ledger stall. |
-| [A breach takes over 60 s with outliers and a crash.](bug-late-daily-breach.md) | **open, with a fix to try** | One crashed auditor is within the promise. In the ledger's `checkpoint/mod.rs`, let `seal_window` run after a failed attempt, and plan the retry up to the new end if its policy is the same and it fixes or closes no date. About 60 lines. It saves one of three computations if the crash is in the first checkpoint. No fix covers every delay. |
+| [A breach takes over 60 s with outliers and a crash.](bug-late-daily-breach.md) | **open after an attempt** | One crashed auditor is within the promise. Extending a retry's range would save one of three computations, but none if the crash is in the breach's own checkpoint. A second tunnel was tried instead, and did not suffice. No fix covers every delay. |
 | [Ledger nodes see which payments were in flight to a removed member.](bug-removal-names-counterparty.md) | **refuted without faults**, and fixed | A counterparty is not on the list of public data. The argument assumes that such a payment must be refused, but it overlaps the command, and may precede the removal. The member now drains for 15 s. A payment that faults delay for longer, or whose process loses it, has no fix. |
 | [The owner's repeated `firm rotate-operator-key` exits with 1.](bug-repeated-operator-rotation.md) | **refuted**, and fixed | A killed command may be run again. No node may accept the old key, but the owner has the new one. |
 | [A command with `--cluster` fails as the first firm retires.](bug-connection-with-retired-key.md) | fixed | It connects with the key of an active firm. |

@@ -25,6 +25,11 @@ fn assert_breach_is_timely(seed: u64, max_link_delay_ms: u64) {
     harness.run_for(1500);
     harness.simulation.change_policy();
     harness.run_for((start_ms + 7000).saturating_sub(harness.simulation.now_ms()));
+    assert_breach_is_timely_after_crash(&mut harness, start_ms);
+}
+
+/// Crashes a member of the current committee. The breach of `start_ms` must show within 60 s.
+fn assert_breach_is_timely_after_crash(harness: &mut Harness, start_ms: u64) {
     harness.wait_until(|it| !it.list_attempts().last().unwrap().list_members().is_empty());
     let members = harness.list_attempts().last().unwrap().list_members();
     crash_auditors(&mut harness.simulation, &members[..1]);
@@ -45,4 +50,20 @@ fn breach_shows_within_sixty_seconds_despite_a_crash_a_cut_off_and_a_new_policy(
 #[should_panic(expected = "breach_delay_ms is")]
 fn known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
     (0..20).for_each(|seed| assert_breach_is_timely(seed, 150));
+}
+
+#[test]
+#[should_panic(expected = "breach_delay_ms is")]
+fn known_issue_breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkpoint() {
+    for seed in 0..20 {
+        let mut harness = start_computation(seed, 150);
+        harness.pay_total(24);
+        let start_ms = harness.simulation.now_ms();
+        harness.wait_until(|it| {
+            let attempt = it.list_attempts().pop().unwrap();
+            !it.reports.is_empty() && attempt.challenge_beacon.is_some() && attempt.totals.is_none()
+        });
+        harness.run_for(12_000);
+        assert_breach_is_timely_after_crash(&mut harness, start_ms);
+    }
 }
