@@ -219,6 +219,8 @@ fn repair_for_a_checkpoint_that_lacks_a_suspect_omits_no_other_auditor_of_its_fi
     simulation.set_fragment_filter(move |sender, _, _| sender != suspect);
     simulation.approve_motion(&Motion::Refresh);
     assert!(run_until(simulation, 60_000, |it| !list_holders(it).contains(&suspect)));
+    // Until the other former holders have erased their shares, the list can have a whole firm.
+    assert!(run_until(simulation, 60_000, |it| list_holders(it).len() == 7));
     simulation.set_fragment_filter(|_, _, _| true);
     simulation.set_post_filter(move |post| post.auditor != suspect);
     let mut others = list_holders(simulation);
