@@ -9,5 +9,4 @@ their indexes, and recorded the empty pages under the member's name. The checker
 
 **Test.** `empty_page_of_an_isolated_process_counts_as_no_late_verdict_of_the_others` fails without the fix. At 2dbe1341 with only the change of the client, the seed passes with an otherwise identical log.
 
-**Lead.** In a draft of that test, the member's own payment got no verdict while two replicas were isolated together. From reading, each still has the other's heartbeats, so neither ends its clients' waits. A real
-request there would last until its `timeout_ms`, which the simulated client lacks. It was not tried on processes.
+**Lead.** In a draft of that test, the member's own payment got no verdict while two replicas were isolated together. That was [a bug of the gateway](bug-replicas-isolated-together.md).

@@ -27,5 +27,4 @@ fix they had one after 13 s, and after 22 s with 2 of 3 replicas killed. With ev
 **Cost.** With replicas, a lookup gets 503 instead of `pending` if the payment has had no verdict for 5 s, 4 of its auditors are unreachable, and a process is down or has restarted. The index has a further row.
 
 **Open.** Only the ledger and the index map a payment id to a position. A process whose index lacks the batch, and that reaches no ledger node, therefore cannot answer;
-`known_issue_gateway_without_its_index_and_any_ledger_node_serves_the_verdict` shows it for an empty disk. An intact disk has the batch 0.6 s after the acceptance. If only
-receipts show that acceptance, it has the votes after 2 s, and until then they are lost if the holders restart too. Closing those windows would take a flush before each reported acceptance, which was not built.
+`known_issue_gateway_without_its_index_and_any_ledger_node_serves_the_verdict` shows it for an empty disk. [A kill with the disk kept](bug-acceptance-reported-before-flush.md) has its own entry.

@@ -16,6 +16,12 @@ The first was seen to fail without the fix. On processes, all three now give the
 
 **Cost.** One further variant in the messages between replicas.
 
-**Open.** The tester's soak, which also erases and reverts logs and brings removed processes back, still had 13 such retries, and no other violation. A process that was added since and
-has kept its log could prove that it lost nothing, but the log stores one position for both kinds of gap, and a second was not added.
-`known_issue_retry_gets_its_receipt_after_new_processes_restart_without_a_restore` shows that case.
+**After a restart.** The session numbers identify only the first start, so the retry failed again once the added processes had restarted. The advice log now decides instead. A further row names the
+latest session in which its only gap was the one before the process's first start. Each start renews the row only if it finds neither a loss nor another majority, so the process
+answers as if it had kept running. A process that release 0.2.0 added has no such row, and needs the restoration that it prescribed.
+
+`retry_gets_its_receipt_after_new_processes_restart_without_a_restore` was the expected failure, and the log's three `added_process_*` tests cover restarts, reverts and removals. On processes, the retry
+got 409 before and gets its receipt now.
+
+**Open.** The tester's soak, which also erases and reverts logs and brings removed processes back, had 13 such retries, and no other violation. Those with a lost majority have no fix, by the argument above.
+`known_issue_retry_gets_its_receipt_after_most_logs_are_lost` shows that case.

@@ -15,5 +15,5 @@ two others. It did whenever a stall met the failure of all others. On processes,
 
 **Waits that still end early**, from reading. The testers' 5 cases were not traced.
 
-- The last process reaches no quorum of ledger nodes. It cannot tell their outage from its own partition, in which its clients must reach the new owner within 3 s.
+- A process that must replace another reaches at most `f` ledger nodes ([formerly no quorum](bug-replicas-isolated-together.md)). It cannot tell their outage from its own partition, in which its clients must reach the new owner within 3 s.
 - A new attempt after a refusal loses its owner before it is ordered. A lookup at the next owner may have shown the refusal, so only the client can ask again.

@@ -4,12 +4,12 @@ A model that wrote none of them tried to refute each argument, against the brief
 
 | case | result | reason or fix |
 | --- | --- | --- |
-| [A gateway that is killed within 2 s of an acceptance lacks the verdict in a stall.](bug-no-verdict-without-dealing-process.md) | **refuted** | The brief asks only for 4 reachable holders, and a flush costs only speed. In the gateway's `acceptance_relay.rs`, store each acceptance at once. Give the index a count of flushed writes, and let `payments.rs` report `accepted` only after that flush, or a recorded verdict. If only votes show the acceptance, report it once 4 are stored. About 120 lines; a stalled disk then delays answers in a ledger stall. |
+| [A gateway that is killed within 2 s of an acceptance lacks the verdict in a stall.](bug-acceptance-reported-before-flush.md) | **refuted**, and fixed in part | The gateway reports `accepted` only with the verdict, or after a flush. Without any ledger node it can still lack a verdict that the ledger has recorded. |
 | [A breach takes over 60 s with outliers and a crash.](bug-late-daily-breach.md) | **open after an attempt** | One crashed auditor is within the promise. Extending a retry's range would save one of three computations, but none if the crash is in the breach's own checkpoint. A second tunnel was tried instead, and did not suffice. No fix covers every delay. |
 | [Ledger nodes see which payments were in flight to a removed member.](bug-removal-names-counterparty.md) | **refuted without faults**, and fixed | A counterparty is not on the list of public data. The argument assumes that such a payment must be refused, but it overlaps the command, and may precede the removal. The member now drains for 15 s. A payment that faults delay for longer, or whose process loses it, has no fix. |
 | [The owner's repeated `firm rotate-operator-key` exits with 1.](bug-repeated-operator-rotation.md) | **refuted**, and fixed | A killed command may be run again. No node may accept the old key, but the owner has the new one. |
 | [A command with `--cluster` fails as the first firm retires.](bug-connection-with-retired-key.md) | fixed | It connects with the key of an active firm. |
-| [An advice's retry needs `restore-advices` after added processes restart.](bug-retry-after-resize.md) | outside, with a fix | Release 0.2.0 makes that restoration a step of adding a process. A row in the advice log could record that its only gap precedes the process's first start, so that it answers `Uninvolved` until it finds a loss: about 50 lines. Lost logs of a majority may have accepted another key, and have no fix. |
+| [An advice's retry needs `restore-advices` after added processes restart.](bug-retry-after-resize.md) | fixed | The advice log records that its only gap precedes the process's first start. Lost logs of a majority may have accepted another key, and have no fix. |
 | [A sole gateway without its disk and any ledger node lacks the verdict.](bug-no-verdict-without-dealing-process.md) | outside | An empty gateway is promised no answer before it has its member's log. |
 | [A served verdict is `unknown`.](bug-served-verdict-without-holders.md) | no fix | No reachable node can tell it from a verdict that was never computed. |
 | [Another payment repeats one of an earlier release.](bug-other-payment-counts-as-repetition.md) | no fix | Both left the same bytes, and the true repetition must succeed. |

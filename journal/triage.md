@@ -40,7 +40,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | D21, D40 | Over `f` faulty ledger nodes stop the ledger or its pruning. | outside | The bound is `f`. |
 | D22, A24 | A ledger node's rollback that no peer remembers lets it vote twice. | outside | It is one of the `f` faults. |
 | D23, A15 | Ledger nodes that all restarted empty began a second history. | fixed | [second history](bug-second-history.md) |
-| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | [Fixed](bug-no-verdict-without-dealing-process.md), except for a known issue of a sole gateway that reaches no ledger node. |
+| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | [Fixed](bug-no-verdict-without-dealing-process.md), also [after a kill](bug-acceptance-reported-before-flush.md), except for a known issue of a gateway that reaches no ledger node. |
 | D25, M14, A19 | A slow liar delayed a breach to 68 s on an upgraded network. | fixed | [late daily breach](bug-late-daily-breach.md) |
 | D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | outside | Four holders are then faulty. Known issue; [liar among five holders](bug-liar-among-five-holders.md) has the argument. |
 | D26, M4 | A member and 3 accomplices forged a pass with 8 or 9 firms. | fixed | [forged pass](bug-forged-pass.md) |

@@ -10,7 +10,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | jobs | With two withholders, a step closed early and an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
 | jobs | A checkpoint compares exposures before it has verified the totals, and opens them afterwards. No second reader has checked that for privacy. | its author |
 | jobs | Losses that stay on record for stranded rows make partial claims credible, so liars may inflate a campaign's `stranded_count`. With 4 of 7 auditors down, censuses are slow. | reading; one run |
-| replicas | A wait can end before `timeout_ms` without a fault of its process. Two replicas that are isolated together seem to hold their clients' waits. | 6 responses; the simulator |
 | replicas | An array got 409 with a part accepted, without a fault of its coordinator. Relayed locks may have fixed it. | 1 of 14,447 arrays; 0 of 19,249 since |
 | files | A payment of an earlier release with a rounded `payment_id` is refused even as a repetition. `validate` drops columns such as `note`, so its output skips the check for signs. A list line that ends in `/ Madrid, Spain, EU` matches `Madrid, Spain`. | the authors of the fixes |
 | storage | Repairs move rows onto the temporary directories of auditors without their volumes. Replacing 4 of those at once leaves such rows with 3 shares, which is beyond the bound of 2 losses. | two model testers |

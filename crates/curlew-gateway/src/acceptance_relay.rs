@@ -1,7 +1,10 @@
 //! Sends the certified acceptance of an overdue transaction to its holders, so that they vote even if they
 //! cannot reach the ledger. Every process of the member does so, also after a restart.
+//!
+//! The dealing process reports an acceptance without its verdict only once that event is on its disk. After
+//! a power loss it then needs no ledger node to obtain the verdict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use curlew_indexer::StoredAcceptances;
@@ -13,8 +16,7 @@ use curlew_messages::{IndexSet, NodeId};
 use crate::own_batch::EventReference;
 use crate::{Gateway, GatewayError};
 
-/// How long an accepted transaction may lack its verdict before its acceptance is written to the index. The
-/// index is flushed after as long without a block.
+/// How long an accepted transaction may lack its verdict before its acceptance is flushed to the index.
 const STORAGE_TIMEOUT_MS: u64 = 500;
 /// How long it may lack it before the holders get the acceptance, and how often that is repeated.
 const RELAY_INTERVAL_MS: u64 = 2000;
@@ -22,12 +24,13 @@ const RELAY_INTERVAL_MS: u64 = 2000;
 /// The acceptances of the member's unsettled batches, by first position.
 #[derive(Default)]
 pub(crate) struct AcceptanceRelay {
-    /// Those that are not in `stored` yet, with their arrival times.
+    /// Those that are not in `stored` yet, with the arrival time of the earliest that each replaces.
     recent: BTreeMap<u64, (u64, EventReference)>,
     stored: StoredAcceptances,
     relay_due_times_ms: BTreeMap<u64, u64>,
     has_unwritten_change: bool,
-    has_unflushed_event: bool,
+    /// For each unflushed event of `stored`: the durable version that has it, its batch and its transactions.
+    unflushed: VecDeque<(u64, u64, IndexSet)>,
 }
 
 impl AcceptanceRelay {
@@ -36,7 +39,8 @@ impl AcceptanceRelay {
     }
 
     pub(crate) fn add_acceptance(&mut self, now_ms: u64, batch: u64, event: EventReference) {
-        self.recent.insert(batch, (now_ms, event));
+        let arrival_ms = self.recent.get(&batch).map_or(now_ms, |&(arrival_ms, _)| arrival_ms);
+        self.recent.insert(batch, (arrival_ms, event));
     }
 
     /// Removes the acceptance of the batch that `event` settles.
@@ -53,11 +57,17 @@ fn get_overdue(record: &BatchRecord) -> IndexSet {
 }
 
 impl Gateway {
-    /// Stores and sends the acceptances that are due.
+    /// Stores, sends and reports the acceptances that are due.
     pub(crate) fn advance_acceptance_relay(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         if !self.catch_up.is_importing() {
             self.store_acceptances(now_ms)?;
             self.send_acceptances(now_ms)?;
+        }
+        let durable_version = self.index_writer.index().get_durable_version();
+        while let Some((_, batch, indices)) =
+            self.acceptance_relay.unflushed.pop_front_if(|it| it.0 <= durable_version)
+        {
+            indices.iter().for_each(|it| self.payments.release_acceptance(batch + it as u64));
         }
         Ok(())
     }
@@ -72,22 +82,24 @@ impl Gateway {
                 relay.stored.events.extract_if(settled, |_, _| true).count() > 0;
         }
         let due = relay.recent.extract_if(.., |_, it| now_ms >= it.0 + STORAGE_TIMEOUT_MS);
+        let mut additions = Vec::new();
         for (batch, (arrival_ms, event)) in due {
             if !self.index_writer.read_batch(batch, get_overdue)?.is_empty() {
+                let event = event.prove();
+                additions.extend(event.event.get_acceptance());
                 relay.stored.beacon_key = self.follower.beacon_key().map(|(key, _)| key.clone());
-                relay.stored.events.insert(batch, event.prove());
+                relay.stored.events.insert(batch, event);
                 relay.relay_due_times_ms.entry(batch).or_insert(arrival_ms + RELAY_INTERVAL_MS);
-                (relay.has_unwritten_change, relay.has_unflushed_event) = (true, true);
+                relay.has_unwritten_change = true;
             }
         }
         if std::mem::take(&mut relay.has_unwritten_change) {
             relay.relay_due_times_ms.retain(|batch, _| relay.stored.events.contains_key(batch));
             relay.stored.write_row(index)?;
-        }
-        if now_ms >= self.follower.get_block_time() + STORAGE_TIMEOUT_MS
-            && std::mem::take(&mut relay.has_unflushed_event)
-        {
-            index.request_flush();
+            let version = index.request_flush();
+            relay
+                .unflushed
+                .extend(additions.iter().map(|(batch, it)| (version, *batch, it.indices)));
         }
         Ok(())
     }

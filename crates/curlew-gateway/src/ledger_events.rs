@@ -142,7 +142,7 @@ impl Gateway {
         Ok(())
     }
 
-    /// Reports the acceptances that the counted verdicts imply. The verdicts themselves are served only
+    /// Adds the acceptances that the counted verdicts imply. The verdicts themselves are served only
     /// once they are [durable](crate::unrecorded_verdicts).
     pub(crate) fn apply_counted_verdicts(&mut self, now: Now, batch: u64) {
         let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };

@@ -70,7 +70,7 @@ pub use self::pipeline::MAX_PENDING_COUNT;
 pub use self::previous_closing::matches_previous_closing;
 use self::replicas::Replicas;
 pub use self::replicas::{
-    AdviceCommand, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,
     SealedTransaction,
 };
 pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
@@ -288,7 +288,7 @@ impl Gateway {
                 self.handle_late_seats(now_ms, firm, batch, seats);
             }
             (NodeId::Ledger(firm), Message::Height { request_id, height }) => {
-                self.replicas.handle_height(firm, request_id, height);
+                self.handle_height(now_ms, firm, request_id, height);
             }
             (_, Message::VotesStored(batch, indices)) => {
                 self.handle_votes_stored(sender, batch, indices)

@@ -50,11 +50,19 @@ pub(crate) struct Payments {
     pub(crate) watched: HashMap<u64, Tag>,
     /// By statement, the latest time at which the member may have repeated the current revision, or was refused as early.
     pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
+    /// By position, the acceptances of own payments that are reported as pending until they have a verdict or
+    /// are [flushed](crate::acceptance_relay).
+    pub(crate) unreported_acceptances: HashMap<u64, (Tag, PaymentState)>,
     pub(crate) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }
 
 impl Payments {
+    /// Reports the acceptance at `position`, if it is unreported.
+    pub(crate) fn release_acceptance(&mut self, position: u64) {
+        self.updates.extend(self.unreported_acceptances.remove(&position));
+    }
+
     /// Handles changed transactions; `own_batch` is present if this process dealt them.
     pub(crate) fn apply_change(
         &mut self,
@@ -74,11 +82,16 @@ impl Payments {
             let state = state.explain_refusal(|| {
                 self.calendar.check_admission(terms.kind, terms.settlement_date)
             });
+            self.release_acceptance(position);
             let is_superseded = || self.pipeline.is_superseded(id_tag, position);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;
                     self.pipeline.remove_payment(id_tag);
+                    if terms.kind == TransactionKind::Payment {
+                        self.unreported_acceptances.insert(position, (id_tag, state));
+                        continue;
+                    }
                 }
                 PaymentState::Accepted { .. } => {
                     self.statistics.verdict_count += 1;
@@ -427,17 +440,20 @@ impl Gateway {
         id_tag: Tag,
         kind: TransactionKind,
     ) -> Result<Option<Attempt>, GatewayError> {
+        let create_pending = |content_tag| Attempt {
+            content_tag,
+            state: PaymentState::Pending,
+            ordering: None,
+            is_own: true,
+            is_interrupted: false,
+        };
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
-            let state = PaymentState::Pending;
-            return Ok(Some(Attempt {
-                content_tag,
-                state,
-                ordering: None,
-                is_own: true,
-                is_interrupted: false,
-            }));
+            return Ok(Some(create_pending(content_tag)));
         }
         let Some(row) = self.index_writer.index().get_payment(id_tag)? else { return Ok(None) };
+        if self.payments.unreported_acceptances.contains_key(&row.position) {
+            return Ok(Some(create_pending(row.content_tag)));
+        }
         let (state, is_orphaned, policy_version) = (self.index_writer)
             .read_batch(row.position, |batch| {
                 (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)

@@ -29,8 +29,6 @@ pub(crate) struct Ownership {
     /// Whether another process has started since, with a replica count that excludes this one or with an index
     /// that this one's count excludes. Their majorities need not overlap.
     pub has_outdated_count: bool,
-    /// Whether no process with this one's index had a session before.
-    pub is_first_start: bool,
     /// The block that opened its latest session.
     opening_height: u64,
     /// The shards that were writable just before that block.
@@ -140,8 +138,6 @@ impl Gateway {
             Session::Opening if is_own => {
                 self.follower.set_records_member(None, &mut self.outbox);
                 self.ownership.first_position = header.next_position;
-                self.ownership.is_first_start =
-                    claim.opening.session == claim.get_replica().get_first_session();
             }
             Session::Opening => return Ok(()),
             Session::Open(_) if !is_own && (is_own_replica || !self.is_replicated()) => {

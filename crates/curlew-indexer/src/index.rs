@@ -79,8 +79,16 @@ pub trait KeyValueStore: Send + Sync {
     /// none before one that it keeps, and a read never misses a row of a call that is kept.
     fn write(&self, rows: Vec<Row>) -> io::Result<()>;
 
-    /// Starts to make every earlier write durable, without waiting for that.
-    fn request_flush(&self) {}
+    /// Starts to make every earlier write durable, without waiting for that. Returns the
+    /// [`Self::get_durable_version`] from which they are durable.
+    fn request_flush(&self) -> u64 {
+        0
+    }
+
+    /// Returns a number that increases with each completed flush.
+    fn get_durable_version(&self) -> u64 {
+        0
+    }
 
     /// Returns the latest segment's history, if this store may read from segments.
     fn get_history(&self) -> io::Result<Option<History>> {
@@ -316,9 +324,15 @@ impl Index {
         self.0.is_buffer_full()
     }
 
-    /// Has the earlier writes flushed soon, and does not wait for that.
-    pub fn request_flush(&self) {
-        self.0.request_flush();
+    /// Has the earlier writes flushed soon, and does not wait for that. Returns the
+    /// [`Self::get_durable_version`] from which they are durable.
+    pub fn request_flush(&self) -> u64 {
+        self.0.request_flush()
+    }
+
+    /// Returns a number that increases with each completed flush.
+    pub fn get_durable_version(&self) -> u64 {
+        self.0.get_durable_version()
     }
 
     pub(crate) fn write(&self, rows: Vec<Row>) -> io::Result<()> {

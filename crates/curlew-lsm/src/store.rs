@@ -154,7 +154,7 @@ impl Store {
     /// was written in between.
     pub fn prefetch(&self, table: u8, key: &[u8]) -> io::Result<()> {
         let (key, runs) = (build_key(table, key), self.state.lock().runs.clone());
-        let flush_count = runs.last().map_or(0, |run| run.footer.end.flush_count);
+        let flush_count = count_flushes(&runs);
         let value = self.search_runs(&runs, &key, (0, None))?;
         self.prefetched.insert(key, (flush_count, value));
         Ok(())
@@ -206,10 +206,19 @@ impl Store {
         }
     }
 
-    /// Makes [`Self::run_maintenance`] flush every earlier write at once. It performs no I/O.
-    pub fn request_flush(&self) {
-        self.state.lock().is_flush_requested = true;
+    /// Makes [`Self::run_maintenance`] flush every earlier write at once, and returns the
+    /// [`Self::get_flush_count`] from which they are durable. It performs no I/O.
+    pub fn request_flush(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.is_flush_requested = true;
         self.state_changed.notify_one();
+        let buffers = [&state.flushing, &state.buffer];
+        count_flushes(&state.runs) + buffers.iter().filter(|it| !it.is_empty()).count() as u64
+    }
+
+    /// Returns the number of completed flushes.
+    pub fn get_flush_count(&self) -> u64 {
+        count_flushes(&self.state.lock().runs)
     }
 
     /// Whether flushes have fallen so far behind that the caller must defer its writes.
@@ -266,6 +275,10 @@ impl Store {
         }
         error
     }
+}
+
+fn count_flushes(runs: &[Arc<Run>]) -> u64 {
+    runs.last().map_or(0, |run| run.footer.end.flush_count)
 }
 
 fn build_key(table: u8, key: &[u8]) -> Key {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{
-    AdviceCommand, AdviceMark, AdviceResult, Gateway, Presentation, ReplicaConfig, ReplicaFrame,
-    SealedTransaction,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Gateway, Presentation, ReplicaConfig,
+    ReplicaFrame, SealedTransaction,
 };
 use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::listing::read_page;
@@ -41,6 +41,8 @@ pub(crate) struct RecordingStore {
     writes: Mutex<Vec<Vec<Row>>>,
     /// How many of `writes` a crash keeps while the disk survives.
     flushed_count: AtomicUsize,
+    /// Whether no flush completes.
+    is_stalled: AtomicBool,
 }
 
 impl RecordingStore {
@@ -64,8 +66,16 @@ impl KeyValueStore for RecordingStore {
         self.rows.write(rows)
     }
 
-    fn request_flush(&self) {
-        self.flushed_count.store(self.lock_writes().len(), Ordering::Relaxed);
+    fn request_flush(&self) -> u64 {
+        let write_count = self.lock_writes().len();
+        if !self.is_stalled.load(Ordering::Relaxed) {
+            self.flushed_count.store(write_count, Ordering::Relaxed);
+        }
+        write_count as u64
+    }
+
+    fn get_durable_version(&self) -> u64 {
+        self.flushed_count.load(Ordering::Relaxed) as u64
     }
 }
 
@@ -73,7 +83,7 @@ impl KeyValueStore for RecordingStore {
 #[derive(Default)]
 struct AdviceLog {
     positions: BTreeMap<u64, (AdviceMark, Option<SealedTransaction>)>,
-    has_lost_disk: bool,
+    gap: Option<AdviceGap>,
     /// They wait for the disk.
     commands: Vec<AdviceCommand>,
 }
@@ -107,7 +117,7 @@ impl AdviceLog {
 
     fn read_position(&self, position: u64, key_tag: Option<Tag>) -> AdviceResult {
         let (mark, transaction) = self.positions.get(&position).copied().unzip();
-        let presentation = Presentation::from_log(mark, key_tag, !self.has_lost_disk);
+        let presentation = Presentation::from_log(mark, key_tag, self.gap);
         AdviceResult { position, presentation, transaction: transaction.flatten() }
     }
 }
@@ -119,6 +129,8 @@ pub(crate) struct GatewayNode {
     pub router: Option<Router>,
     pub store: Arc<RecordingStore>,
     advice_log: AdviceLog,
+    /// Whether any process has completed its index, and so may have granted advices.
+    has_started: bool,
     /// It outlives the process, so that a member keeps its old policy across restarts.
     cheater: Option<FaultyMember>,
 }
@@ -129,7 +141,8 @@ impl GatewayNode {
         self.machine = None;
         self.advice_log.commands.clear();
         if disk_state != DiskState::Current {
-            self.advice_log = AdviceLog { has_lost_disk: true, ..AdviceLog::default() };
+            let gap = if self.has_started { AdviceGap::Loss } else { AdviceGap::BeforeFirstStart };
+            self.advice_log = AdviceLog { gap: Some(gap), ..AdviceLog::default() };
         }
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
@@ -217,6 +230,7 @@ impl Simulation {
             }
             result => result.expect("the gateway stopped"),
         }
+        node.has_started |= machine.has_complete_index();
         let (network, keystore) =
             (&self.fixture.network, self.fixture.get_keystore(sender.to_identity()));
         let outputs = machine.poll_jobs().into_iter().map(|job| match &node.cheater {
@@ -260,6 +274,13 @@ impl Simulation {
     /// Returns the index of `member`'s first gateway.
     pub fn get_index(&self, member: MemberId) -> Index {
         self.add_segments(&self.gateways[&NodeId::Gateway(member)].get_index())
+    }
+
+    /// Stalls the flushes of the index of `gateway`, or completes them.
+    pub fn set_flush_stall(&mut self, gateway: NodeId, is_stalled: bool) {
+        let store = &self.gateways[&gateway].store;
+        store.is_stalled.store(is_stalled, Ordering::Relaxed);
+        store.request_flush();
     }
 
     /// Removes the payment row under `tag` from the index of `member`'s first gateway, until its next crash.

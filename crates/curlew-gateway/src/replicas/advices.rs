@@ -51,20 +51,36 @@ pub enum AdviceMark {
     Restored,
 }
 
+/// Why a log may lack the mark of an accepted position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdviceGap {
+    /// The position precedes the first start of the log's process, which has lost no mark.
+    BeforeFirstStart,
+    /// The log may have lost the mark, or has missed another majority since its first start.
+    Loss,
+}
+
 impl Presentation {
-    /// Returns the answer to a command with `key_tag` of a log with `mark`. `is_covered` is false if the
-    /// log may have lost the position's mark.
-    pub fn from_log(mark: Option<AdviceMark>, key_tag: Option<Tag>, is_covered: bool) -> Self {
+    /// Returns the answer to a command with `key_tag` of a log with `mark`. `gap` is `None` if the log
+    /// covers the position.
+    pub fn from_log(
+        mark: Option<AdviceMark>,
+        key_tag: Option<Tag>,
+        gap: Option<AdviceGap>,
+    ) -> Self {
         match mark {
             Some(AdviceMark::Confirmed(tag)) if Some(tag) == key_tag => Self::Retried,
             // The lost writes may have revoked the mark, and granted the position again.
-            Some(AdviceMark::Unconfirmed(_)) if !is_covered => Self::Unknown,
+            Some(AdviceMark::Unconfirmed(_)) if gap.is_some() => Self::Unknown,
             Some(AdviceMark::Unconfirmed(tag)) if Some(tag) == key_tag => Self::Unconfirmed,
             Some(AdviceMark::Unconfirmed(_)) => Self::Contested,
             Some(AdviceMark::Restored) if key_tag.is_some() => Self::Restored,
             Some(_) => Self::Repeated,
-            None if is_covered => Self::First,
-            None => Self::Unknown,
+            None => match gap {
+                None => Self::First,
+                Some(AdviceGap::BeforeFirstStart) => Self::Uninvolved,
+                Some(AdviceGap::Loss) => Self::Unknown,
+            },
         }
     }
 }
@@ -300,9 +316,6 @@ impl Gateway {
                 && matches!(presentation, Presentation::First | Presentation::Unconfirmed) =>
             {
                 Ok(Reply::Advice(AdviceResult { presentation: Presentation::Unknown, ..result }))
-            }
-            _ if self.ownership.is_first_start && presentation == Presentation::Unknown => {
-                Ok(Reply::Advice(AdviceResult { presentation: Presentation::Uninvolved, ..result }))
             }
             _ => Ok(Reply::Advice(result)),
         };

@@ -11,6 +11,7 @@ use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::shards::{ReplicaId, Shard};
 
+use super::GROUP_ISOLATION_REASON;
 use super::advices::{Presentation, count_grants, select_transaction};
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireStatement};
 use crate::{
@@ -162,7 +163,14 @@ impl Gateway {
         now_ms: u64,
         open: &OpenRequest,
     ) -> Result<Option<BTreeMap<ReplicaId, Participant>>, &'static str> {
-        self.replicas.connectivity?;
+        match (self.replicas.connectivity, &open.request) {
+            // These need no ledger, which may be down as a whole.
+            (
+                Err(GROUP_ISOLATION_REASON),
+                Request::AcceptAdvice { .. } | Request::FindAdvice(_) | Request::FindCertificate(_),
+            ) => {}
+            (connectivity, _) => connectivity?,
+        }
         if now_ms >= open.deadline_ms {
             return Err(TIMEOUT_REASON);
         } else if !self.replicas.barrier.is_completed(open.barrier_id) {

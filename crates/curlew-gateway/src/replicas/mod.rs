@@ -11,6 +11,7 @@ mod id_locks;
 mod message;
 mod owner;
 mod records;
+mod stall_probe;
 
 use std::collections::VecDeque;
 
@@ -20,7 +21,9 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
 
-pub use self::advices::{AdviceCommand, AdviceMark, AdviceResult, Presentation, SealedTransaction};
+pub use self::advices::{
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, SealedTransaction,
+};
 use self::advices::{Grants, RoundOutcome};
 use self::coordinator::Coordinator;
 pub(crate) use self::failover::Takeover;
@@ -31,11 +34,16 @@ pub use self::message::ReplicaFrame;
 use self::message::{Denial, Progress, ReplicaMessage};
 use self::owner::{Reservations, Subscriptions};
 use self::records::RecordFetcher;
+use self::stall_probe::StallProbe;
 use crate::{ClientOutput, Gateway, GatewayError, Session};
 
-/// A process that reaches no other replica is isolated once its claim has had neither a block nor the
-/// heights of a quorum of ledger nodes for this long.
+/// A process that reaches no other replica is isolated once its claim has had neither a block nor a
+/// [confirmation of a stall](StallProbe) for this long.
 const ISOLATION_TIMEOUT_MS: u64 = 600;
+/// The same for a process that reaches some of the other replicas.
+const GROUP_ISOLATION_TIMEOUT_MS: u64 = 1400;
+const GROUP_ISOLATION_REASON: &str =
+    "the gateway reaches neither the ledger nor all of the member's other gateway processes";
 
 /// Which of its member's processes a gateway is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +77,7 @@ pub(crate) struct Replicas {
     /// This process's height at the last tick.
     tick_height: u64,
     barrier: ReadBarrier,
-    /// When the latest query of `barrier` completed.
-    recency_ms: u64,
+    stall_probe: StallProbe,
     coordinator: Coordinator,
     forwarded: ForwardedPayments,
     reservations: Reservations,
@@ -95,7 +102,7 @@ impl Replicas {
             record_fetcher,
             tick_height: 0,
             barrier: ReadBarrier::default(),
-            recency_ms: 0,
+            stall_probe: StallProbe::default(),
             coordinator: Coordinator::default(),
             forwarded: ForwardedPayments::default(),
             reservations: Reservations::default(),
@@ -114,10 +121,6 @@ impl Replicas {
 
     pub(crate) fn handle_gained_shards(&mut self, shards: ShardSet) {
         self.id_locks.handle_gained_shards(shards);
-    }
-
-    pub(crate) fn handle_height(&mut self, firm: FirmId, request_id: u64, height: u64) {
-        self.barrier.handle_reply(firm, request_id, height);
     }
 }
 
@@ -181,6 +184,19 @@ impl Gateway {
         &mut self.replicas.barrier
     }
 
+    pub(crate) fn handle_height(
+        &mut self,
+        now_ms: u64,
+        firm: FirmId,
+        request_id: u64,
+        height: u64,
+    ) {
+        self.replicas.barrier.handle_reply(firm, request_id, height);
+        if height <= self.height() {
+            self.replicas.stall_probe.add_confirmation(now_ms, firm);
+        }
+    }
+
     /// Asks the member's other processes to take over the shards. Requests are still answered.
     pub fn start_draining(&mut self) {
         (self.replicas.is_draining, self.tick_due_ms) = (true, 0);
@@ -213,6 +229,7 @@ impl Gateway {
     pub fn is_drained(&self) -> bool {
         let Replicas { coordinator, forwarded, .. } = &self.replicas;
         self.pending_count() + coordinator.item_count + forwarded.count_pending() == 0
+            && self.payments.unreported_acceptances.is_empty()
             && self.payments.updates.is_empty()
             && (self.get_owned_shards().is_empty() || !self.has_successor())
     }
@@ -279,13 +296,8 @@ impl Gateway {
         }
         let previous_height = std::mem::replace(&mut self.replicas.tick_height, height);
         self.request_records(now_ms, previous_height + 1);
-        // The replies distinguish a ledger stall from an isolation.
-        if self.is_replicated()
-            && self.ownership.claim_start_ms.is_some()
-            && self.session != Session::Opening
-            && self.replicas.failover.list_heartbeats().next().is_none()
-        {
-            self.replicas.barrier.request_query();
+        if self.is_claiming_without_peer() {
+            StallProbe::send_requests(&self.network, &mut self.outbox);
         }
         let connectivity = self.check_connectivity(now_ms);
         if std::mem::replace(&mut self.replicas.connectivity, connectivity).is_ok()
@@ -312,7 +324,6 @@ impl Gateway {
         loop {
             let height = self.height();
             if self.replicas.barrier.advance(now_ms, height, &mut self.follower, &mut self.outbox) {
-                self.replicas.recency_ms = now_ms;
                 self.retry_requests(now_ms);
             }
             let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };
@@ -376,13 +387,20 @@ impl Gateway {
         }
     }
 
+    /// Whether this process has a session and needs a claim while another replica is unreachable.
+    fn is_claiming_without_peer(&self) -> bool {
+        let Replicas { config, failover, .. } = &self.replicas;
+        self.ownership.claim_start_ms.is_some()
+            && self.session != Session::Opening
+            && config.list_peers().any(|peer| !failover.is_reachable(peer))
+    }
+
     fn check_connectivity(&self, now_ms: u64) -> Result<(), &'static str> {
         let failover = &self.replicas.failover;
-        let contact_ms = self.follower.get_block_time().max(self.replicas.recency_ms);
-        let is_claim_unanswered = self
-            .ownership
-            .claim_start_ms
-            .is_some_and(|start_ms| now_ms >= start_ms.max(contact_ms) + ISOLATION_TIMEOUT_MS);
+        let confirmation_ms = self.replicas.stall_probe.get_confirmation_time(&self.network);
+        let contact_ms = self.follower.get_block_time().max(confirmation_ms);
+        let unanswered_ms = (self.ownership.claim_start_ms)
+            .map_or(0, |start_ms| now_ms.saturating_sub(start_ms.max(contact_ms)));
         let sessions = self.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
         let mut owners = sessions.map(ReplicaId::from_session);
         let is_cut_off = |owner| {
@@ -392,10 +410,14 @@ impl Gateway {
             Ok(())
         } else if failover.is_stalled() {
             Err("the member's other gateway processes receive blocks that this one does not")
-        } else if is_claim_unanswered && failover.list_heartbeats().next().is_none() {
+        } else if unanswered_ms >= ISOLATION_TIMEOUT_MS
+            && failover.list_heartbeats().next().is_none()
+        {
             Err("the gateway reaches neither the ledger nor the member's other gateway processes")
         } else if owners.any(is_cut_off) {
             Err("a gateway process that this one cannot reach has taken over its shards")
+        } else if unanswered_ms >= GROUP_ISOLATION_TIMEOUT_MS && self.is_claiming_without_peer() {
+            Err(GROUP_ISOLATION_REASON)
         } else {
             Ok(())
         }

@@ -130,6 +130,19 @@ fn requested_flush_does_not_wait_for_the_interval() {
 }
 
 #[test]
+fn requested_flush_count_is_reached_only_with_the_earlier_writes() {
+    let (store, _directory) = create_store();
+    for key in 0..3 {
+        assert_eq!(store.request_flush(), store.get_flush_count());
+        store.write([(0, vec![key], vec![2])]);
+        let expected = store.request_flush();
+        assert!(store.get_flush_count() < expected);
+        store.flush().unwrap();
+        assert_eq!(store.get_flush_count(), expected);
+    }
+}
+
+#[test]
 fn write_performs_no_io_and_reports_a_full_buffer() {
     let (store, directory) = create_store();
     let write_count = (0..64).take_while(|&key| {

@@ -22,7 +22,7 @@ use std::time::SystemTime;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_disk::{Disk, LabeledDisk};
 use curlew_gateway::{
-    AdviceCommand, AdviceMark, AdviceResult, NONCE_PREFIX, Presentation, ReplicaConfig,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, NONCE_PREFIX, Presentation, ReplicaConfig,
     SealedTransaction, create_session_nonce, parse_session_nonce,
 };
 use curlew_indexer::index::SessionRow;
@@ -52,6 +52,8 @@ const TRANSACTION_TABLE: u8 = 4;
 const ACKNOWLEDGED_START_TABLE: u8 = 5;
 /// One row: the nonce of the latest start that has closed its verified session.
 const CLOSED_START_TABLE: u8 = 6;
+/// One row: the latest [`Coverage::verified_session`] whose only gap was [`AdviceGap::BeforeFirstStart`].
+const LOSSLESS_SESSION_TABLE: u8 = 7;
 
 /// The unverified counters that other nodes have of this process.
 #[derive(Default)]
@@ -102,6 +104,8 @@ pub(super) struct AdviceLog {
 struct VerifiedSession {
     nonce: Tag,
     first_complete_position: u64,
+    /// Applies below `first_complete_position`.
+    gap: AdviceGap,
 }
 
 /// An accepted advice, as the member's own records have it.
@@ -227,13 +231,19 @@ impl AdviceLog {
             sessions.iter().filter(|it| it.first_position >= min_position).map(|it| it.id.nonce),
         );
         verified.map_or(Ok(()), |it| self.migrate_comparisons(it, sessions))?;
-        let is_complete = !coverage.has_lost_file
-            && !self.has_majority_changed(&nonces)?
+        let has_own_marks = !coverage.has_lost_file
             && !self.may_lack_latest_counter(sessions, own_session.id.nonce, counters)?
             && self.has_all_writes(
                 &own_sessions,
                 &[&counters.ledger_nodes[..], &counters.auditors].concat(),
             )?;
+        let is_complete = has_own_marks && !self.has_majority_changed(&nonces)?;
+        let is_lossless = if number == 0 {
+            has_own_marks || own_sessions.iter().all(|it| it.id.nonce == own_session.id.nonce)
+        } else {
+            let lossless_session = self.store.get(LOSSLESS_SESSION_TABLE, &[])?;
+            is_complete && lossless_session.is_some_and(|it| it == codec::encode(&number))
+        };
         let first_complete_position =
             if is_complete { coverage.first_complete_position } else { own_session.first_position };
         let (verified_session, nonce) = (own_session.id.number, own_session.id.nonce);
@@ -251,7 +261,8 @@ impl AdviceLog {
         let compared = nonces
             .iter()
             .map(|it| (COMPARED_TABLE, it.0.to_vec(), vec![self.replicas.count as u8]));
-        self.store.write(compared.chain(rows));
+        let lossless_row = (LOSSLESS_SESSION_TABLE, Vec::new(), codec::encode(&verified_session));
+        self.store.write(compared.chain(rows).chain(is_lossless.then_some(lossless_row)));
         self.store.flush()?;
         self.write_count.store(1, Ordering::SeqCst);
         version_1::remove_files(&self.data_directory, self.has_imported_version_1)?;
@@ -261,7 +272,8 @@ impl AdviceLog {
                  {first_complete_position} are refused until `curlew gateway restore-advices` is run"
             );
         }
-        self.session.get_or_init(|| VerifiedSession { nonce, first_complete_position });
+        let gap = if is_lossless { AdviceGap::BeforeFirstStart } else { AdviceGap::Loss };
+        self.session.get_or_init(|| VerifiedSession { nonce, first_complete_position, gap });
         Ok(())
     }
 
@@ -465,9 +477,10 @@ impl AdviceLog {
     }
 
     fn look_up_position(&self, position: u64, key_tag: Option<Tag>) -> io::Result<Presentation> {
-        let is_covered =
-            self.session.get().is_some_and(|it| position >= it.first_complete_position);
-        Ok(Presentation::from_log(self.read_mark(position)?, key_tag, is_covered))
+        let gap = self.session.get().map_or(Some(AdviceGap::Loss), |session| {
+            (position < session.first_complete_position).then_some(session.gap)
+        });
+        Ok(Presentation::from_log(self.read_mark(position)?, key_tag, gap))
     }
 
     fn grant_position(

@@ -59,8 +59,12 @@ impl KeyValueStore for IndexStore {
         Ok(())
     }
 
-    fn request_flush(&self) {
-        self.0.request_flush();
+    fn request_flush(&self) -> u64 {
+        self.0.request_flush()
+    }
+
+    fn get_durable_version(&self) -> u64 {
+        self.0.get_flush_count()
     }
 
     fn is_buffer_full(&self) -> bool {

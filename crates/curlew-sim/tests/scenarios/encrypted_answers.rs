@@ -29,8 +29,7 @@ fn nine_releases_give_the_verdict_without_a_plain_answer_and_eight_give_no_outco
         simulation.run_for(500);
         assert_eq!(count_evaluations(&simulation), expected_count);
         // In a stall, only 4 matching votes show the gateway the acceptance.
-        let position = simulation.get_state(payment).unwrap().get_position();
-        assert_eq!(position.is_some(), expected_count > 0);
+        assert_eq!(count_known_acceptances(&simulation, GATEWAY), u64::from(expected_count > 0));
         simulation.run_for(2500);
         let outcome = simulation.get_state(payment).unwrap().get_outcome();
         assert_eq!(outcome.is_some(), expected_count > 0);

@@ -155,7 +155,7 @@ fn forged_votes_do_not_displace_the_valid_ones_that_arrive_with_them() {
     // The holders repeat their votes only after 600 ms.
     simulation.run_for(200);
     // In a stall, only 4 matching votes show the gateway the acceptance.
-    assert_eq!(simulation.get_state(payment).unwrap().get_position(), Some(1));
+    assert_eq!(count_known_acceptances(&simulation, GATEWAY), 1);
     capture_frames(&mut simulation, false, |it| matches!(it, Message::Votes(_)));
     simulation.run_for(2500);
     assert!(simulation.get_state(payment).unwrap().satisfies(Wait::Verdict));

@@ -97,7 +97,14 @@ fn accepted_payments_get_verdicts_after_every_node_loses_power() {
         let mut simulation =
             start_simulation(Config { max_work_delay_ms: 100, ..Config::new(seed, 9) });
         let payments = simulation.submit_payments(MEMBER, 10, 0);
-        let position = wait_for_state(&mut simulation, payments[0], Wait::Accepted).get_position();
+        // The index has the acceptance before the client does.
+        let find_position = |it: &curlew_sim::Simulation| {
+            let index = it.get_index(MEMBER);
+            let position = index.get_payment(it.get_payment(payments[0]).id_tag).unwrap()?.position;
+            index.get_batch(position).unwrap()?.get_state(position).get_position()
+        };
+        assert!(simulation.run_until(TIMEOUT_MS, |it| find_position(it).is_some()));
+        let position = find_position(&simulation);
         let nodes = simulation.list_nodes().collect();
         simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
         simulation.run_for(1000);

@@ -61,14 +61,24 @@ pub fn complete_payment(simulation: &mut Simulation, member: MemberId) -> Paymen
 /// Returns the index and position of a payment that is alone in its batch and on 7 disks. It has no
 /// verdict, because answers are dropped until [`deliver_all_frames`].
 pub fn accept_without_verdict(simulation: &mut Simulation) -> (usize, u64) {
-    capture_frames(simulation, false, |message| {
-        matches!(message, Message::Answers(_) | Message::EncryptedAnswers(_))
-    });
+    drop_answers(simulation);
     let payment = submit_payment(simulation, MEMBER);
     let position = wait_for_state(simulation, payment, Wait::Accepted).get_position().unwrap();
     simulation.run_for(500);
     assert_eq!(simulation.list_storing_auditors(position, 0).len(), 7);
     (payment, position)
+}
+
+/// Returns how many own transactions `gateway` knows to be accepted. It may report them later.
+pub fn count_known_acceptances(simulation: &Simulation, gateway: NodeId) -> u64 {
+    simulation.get_replica(gateway).unwrap().statistics().accepted_count
+}
+
+/// Prevents every further verdict until [`deliver_all_frames`].
+pub fn drop_answers(simulation: &mut Simulation) {
+    capture_frames(simulation, false, |message| {
+        matches!(message, Message::Answers(_) | Message::EncryptedAnswers(_))
+    });
 }
 
 /// Collects the later frames that match `predicate`, and drops them unless `is_delivered`.

@@ -7,7 +7,7 @@ use curlew_indexer::SessionId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
 
-use super::Presentation::{First, Repeated, Restored, Retried, Unknown};
+use super::Presentation::{First, Repeated, Restored, Retried, Uninvolved, Unknown};
 use super::*;
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -102,6 +102,14 @@ impl Fixture {
         let mut peer = Self { replicas, sessions: self.sessions.clone(), ..Self::create() };
         peer.run_session([]);
         self.sessions = peer.sessions;
+    }
+
+    /// Returns the second of 3 processes, which is added to a sole one and has not started.
+    fn create_added_process() -> Self {
+        let replicas = ReplicaConfig { own: ReplicaId(1), count: 3 };
+        let mut fixture = Self { replicas, ..Self::create() };
+        fixture.open_peer_session(0, 1);
+        fixture
     }
 
     /// Writes a log of version 1 that has position 9, and an index with the session of nonce `[7; 16]`.
@@ -263,7 +271,7 @@ fn revoked_position_is_new_again() {
 fn earlier_positions_are_unknown_once_the_majority_has_changed() {
     let create_config = |own, count| ReplicaConfig { own: ReplicaId(own), count };
     // The second replica is new in the first case only.
-    for (earlier_count, expected) in [(1, Unknown), (3, First)] {
+    for (earlier_count, expected) in [(1, Uninvolved), (3, First)] {
         let mut first = Fixture { replicas: create_config(0, earlier_count), ..Fixture::create() };
         first.run_session([]);
         let (sessions, replicas) = (first.sessions, create_config(1, 3));
@@ -442,4 +450,43 @@ fn revoked_mark_that_a_revert_brings_back_gives_no_receipt_at_a_sole_process() {
     drop(log);
     fixture.replace_files(&snapshot);
     assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "a"), Unknown);
+}
+
+#[test]
+fn added_process_stays_uninvolved_across_restarts_until_it_is_restored() {
+    for has_unverified_start in [false, true] {
+        let mut fixture = Fixture::create_added_process();
+        if has_unverified_start {
+            let nonce = fixture.open_log().unwrap().create_nonce(0).unwrap();
+            fixture.open_session(nonce);
+        }
+        for expected in [First, Repeated, Repeated] {
+            assert_eq!(fixture.run_session([1, 10_000]), [Uninvolved, expected]);
+        }
+        fixture.restore_log(&[(1, None)]).unwrap();
+        assert_eq!(fixture.run_session([1, 2]), [Repeated, First]);
+    }
+}
+
+#[test]
+fn added_process_is_not_uninvolved_after_a_loss_or_a_revert() {
+    for is_lost in [false, true] {
+        let mut fixture = Fixture::create_added_process();
+        fixture.run_session([]);
+        let older_files = if is_lost { Files::new() } else { fixture.read_files() };
+        fixture.restore_log(&[]).unwrap();
+        assert_eq!(fixture.run_session([1]), [First]);
+        fixture.replace_files(&older_files);
+        assert_eq!([(); 2].map(|()| fixture.run_session([1])), [[Unknown]; 2]);
+    }
+}
+
+#[test]
+fn added_process_is_not_uninvolved_after_it_has_missed_another_majority() {
+    for intermediate_count in [1, 7] {
+        let mut fixture = Fixture::create_added_process();
+        fixture.run_session([]);
+        fixture.open_peer_session(0, intermediate_count);
+        assert_eq!([(); 2].map(|()| fixture.run_session([1])), [[Unknown]; 2]);
+    }
 }

@@ -103,14 +103,78 @@ fn known_issue_gateway_without_its_index_and_any_ledger_node_serves_the_verdict(
 }
 
 #[test]
+fn verdict_arrives_after_a_power_loss_at_the_instant_of_the_reported_acceptance() {
+    for (replica_count, is_accepted_by_ledger) in [(1, true), (1, false), (3, true), (3, false)] {
+        println!(
+            "replica_count = {replica_count}, is_accepted_by_ledger = {is_accepted_by_ledger}"
+        );
+        let config = Config { replica_count, ..Config::new(0, 7) };
+        let (replicas, mut simulation) = (config.list_replicas(MEMBER), start_simulation(config));
+        simulation.run_for(5000);
+        let payment = if is_accepted_by_ledger {
+            drop_answers(&mut simulation);
+            submit_payment(&mut simulation, MEMBER)
+        } else {
+            order_and_stall(&mut simulation, 1).0
+        };
+        wait_for_state(&mut simulation, payment, Wait::Accepted);
+        simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current));
+        let nodes = [list_auditors(&simulation), replicas].concat();
+        restart_nodes(&mut simulation, nodes, DiskState::Current);
+        deliver_all_frames(&mut simulation);
+        simulation.run_for(20_000);
+        let dealer = simulation.batches()[&1].batch.get_gateway();
+        assert_served(&mut simulation, dealer, payment);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+#[should_panic(expected = "has no verdict")]
+fn known_issue_gateway_without_any_ledger_node_serves_an_unflushed_verdict_again() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let payment = submit_payment(&mut simulation, MEMBER);
+    wait_for_state(&mut simulation, payment, Wait::Verdict);
+    simulation.run_for(500);
+    simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current));
+    // Each crash loses a random suffix of the unflushed writes.
+    (0..10).for_each(|_| restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Current));
+    simulation.run_for(20_000);
+    assert_served(&mut simulation, GATEWAY, payment);
+}
+
+#[test]
+fn stalled_flush_delays_only_an_acceptance_without_a_verdict() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.set_flush_stall(GATEWAY, true);
+    assert!(complete_payment(&mut simulation, MEMBER).get_outcome().is_some());
+    drop_answers(&mut simulation);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    let id_tag = simulation.get_payment(payment).id_tag;
+    simulation.run_for(5000);
+    simulation.resubmit_payment(payment);
+    simulation.run_for(1000);
+    assert_eq!(simulation.get_state(payment), Some(PaymentState::Pending));
+    assert_eq!(simulation.look_up_payment(MEMBER, id_tag), Some(Some(PaymentState::Pending)));
+    assert!(!simulation.get_gateway(MEMBER).unwrap().is_drained());
+    simulation.set_flush_stall(GATEWAY, false);
+    simulation.run_for(200);
+    let state = simulation.get_state(payment).unwrap();
+    assert_eq!((state.get_position(), state.get_outcome()), (Some(2), None));
+    assert_eq!(simulation.look_up_payment(MEMBER, id_tag), Some(Some(state)));
+    assert!(simulation.get_gateway(MEMBER).unwrap().is_drained());
+    assert_clean(simulation);
+}
+
+#[test]
 fn every_replica_serves_the_verdict_in_a_stall_with_or_without_the_dealing_one() {
     for is_dealer_down in [false, true] {
         let (mut simulation, mut replicas) = start_with_replicas();
         // Only the votes show this acceptance.
         let (payment, _) = order_and_stall(&mut simulation, 1);
-        wait_for_state(&mut simulation, payment, Wait::Accepted);
+        let dealer = simulation.batches()[&1].batch.get_gateway();
+        assert!(simulation.run_until(TIMEOUT_MS, |it| count_known_acceptances(it, dealer) == 1));
         if is_dealer_down {
-            let dealer = simulation.batches()[&1].batch.get_gateway();
             simulation.begin_fault(Fault::Crash(vec![dealer], DiskState::Empty));
             replicas.retain(|&replica| replica != dealer);
         }

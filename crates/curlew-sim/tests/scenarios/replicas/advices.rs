@@ -212,10 +212,28 @@ fn retry_gets_its_receipt_before_the_logs_of_new_processes_are_restored() {
 }
 
 #[test]
-#[should_panic(expected = "the retry has no receipt")]
-fn known_issue_retry_gets_its_receipt_after_new_processes_restart_without_a_restore() {
+fn retry_gets_its_receipt_after_new_processes_restart_without_a_restore() {
     let mut simulation = add_processes_after_acceptance();
     restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Current);
     let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
     assert_eq!(actual, Some(Retried), "the retry has no receipt");
+}
+
+#[test]
+#[should_panic(expected = "the retry has no receipt")]
+fn known_issue_retry_gets_its_receipt_after_most_logs_are_lost() {
+    let mut simulation = add_processes_after_acceptance();
+    restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Empty);
+    let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
+    assert_eq!(actual, Some(Retried), "the retry has no receipt");
+}
+
+#[test]
+fn majority_that_reaches_no_ledger_node_decides_advices() {
+    let mut simulation = start_replicas();
+    let nodes = [&REPLICAS[2..], &list_ledger_nodes(&simulation)].concat();
+    simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+    simulation.run_for(5000);
+    let actual = [1, 1, 2].map(|key| present_with_key(&mut simulation, GATEWAY, (7, key)));
+    assert_eq!(actual, [First, Retried, Repeated].map(Some));
 }

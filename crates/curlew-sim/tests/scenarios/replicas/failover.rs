@@ -204,6 +204,43 @@ fn last_process_ends_its_waits_in_an_isolation_and_not_in_a_ledger_stall() {
 }
 
 #[test]
+fn processes_that_are_isolated_together_end_their_waits_within_3_seconds() {
+    // The other 5 ledger nodes are a quorum.
+    for ledger_node_count in [0, 2] {
+        let mut simulation = start_replicas();
+        let nodes = [&REPLICAS[1..], &list_ledger_nodes(&simulation)[..ledger_node_count]].concat();
+        simulation.begin_fault(Fault::Isolation(nodes));
+        for &replica in &REPLICAS[1..] {
+            let record = create_payment(&simulation, replica, "a");
+            submit_once(&mut simulation, replica, &[&record]).unwrap();
+        }
+        let have_ended = |it: &Simulation| {
+            (REPLICAS[1..].iter()).all(|&replica| {
+                it.count_interruptions(replica) == 1 && !it.is_replica_ready(replica)
+            })
+        };
+        assert!(simulation.run_until(3000, have_ended), "with {ledger_node_count} ledger nodes");
+    }
+}
+
+#[test]
+fn no_wait_ends_while_the_unreachable_ledger_nodes_are_no_quorum() {
+    for running_count in [1, 2] {
+        let mut simulation = start_replicas();
+        simulation.begin_fault(Fault::LedgerStall);
+        let record = create_payment(&simulation, GATEWAY, "a");
+        submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
+        let nodes = [&REPLICAS[running_count..], &list_ledger_nodes(&simulation)[..4]].concat();
+        simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+        simulation.run_for(10_000);
+        assert_eq!(simulation.count_interruptions(GATEWAY), 0);
+        simulation.begin_fault(Fault::Isolation(REPLICAS[..running_count].into()));
+        simulation.run_for(2000);
+        assert_eq!(simulation.count_interruptions(GATEWAY), 1);
+    }
+}
+
+#[test]
 fn empty_page_of_an_isolated_process_counts_as_no_late_verdict_of_the_others() {
     let mut simulation = start_replicas();
     let isolation = simulation.begin_fault(Fault::Isolation(REPLICAS[1..].into()));
