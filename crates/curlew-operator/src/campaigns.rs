@@ -46,7 +46,9 @@ pub fn describe_job_faults(
         format!("{first} and {second} had no connection in a recent job; repair that link")
     }));
     let firms = BTreeSet::from_iter(suspended.iter().map(|&auditor| network.get_firm(auditor)));
-    if firms.len() >= MIN_BLOCKING_FIRM_COUNT {
+    let has_retries =
+        status.campaigns.iter().any(|it| it.end_time_ms.is_none() && it.exception_count > 0);
+    if firms.len() >= MIN_BLOCKING_FIRM_COUNT || has_retries && !suspended.is_empty() {
         faults.push(format!(
             "{} are suspended, and a transaction can depend on them; start them, or if a disk is \
              gone, run `curlew auditor replace NAME --lost`",

@@ -61,6 +61,11 @@ impl Inventory {
         }
     }
 
+    /// Whether `position` is known to have no row that a job must reach.
+    pub(super) fn is_empty_position(&self, position: u64) -> bool {
+        self.empty_positions.contains(&position)
+    }
+
     /// Finds the positions without a row among the first ones of `unexamined`.
     pub(super) fn query_history(&mut self, queries: &mut HistoryQueries) {
         while let Some(range) = self.unexamined.first() {

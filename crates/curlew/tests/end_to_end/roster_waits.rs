@@ -65,3 +65,15 @@ fn firm_is_removed_after_a_stranded_drain_of_its_retired_auditor() {
     cluster.run_command("auditor replace f08-a1 --wait --lost --force").expect_success();
     assert_eq!(cluster.run_command("firm remove f08 --wait").expect_json()["status"], "retired");
 }
+
+#[test]
+fn status_names_a_single_absent_auditor_that_blocks_a_campaign() {
+    let cluster = TestCluster::start(1);
+    submit_payments(&cluster, 1);
+    cluster.run_command("cluster stop f01-a1").expect_success();
+    cluster.run_command("refresh").expect_success();
+    wait_until("job_faults names f01-a1", || {
+        let faults = cluster.run_command("status").expect_json()["job_faults"].to_string();
+        (faults.contains("f01-a1") && faults.contains("suspended")).then_some(())
+    });
+}

@@ -454,3 +454,17 @@ fn volumes_that_returned_before_the_upgrade_take_part_in_the_repair() {
     harness.simulation.activate_revised_rules();
     assert_eq!(harness.wait_for_close(DATE)[&GROUP].written_off, RuleMarks::None);
 }
+
+#[test]
+fn refresh_waits_for_no_absent_auditor_because_of_a_written_off_payment() {
+    let mut harness = Harness::start(create_config(0, 9));
+    let positions = harness.pay([(GROUP, 1, 5)]);
+    let holders = list_holders(&harness, positions[0]);
+    erase_disks(&mut harness.simulation, &holders[..4]);
+    close_with_write_off(&mut harness, &positions);
+    crash_auditors(&mut harness.simulation, &holders[..1]);
+    decide_motion(&mut harness.simulation, &Motion::Refresh).unwrap();
+    harness.wait_until(|it| {
+        it.simulation.get_status().campaigns.iter().all(|it| it.end_time_ms.is_some())
+    });
+}

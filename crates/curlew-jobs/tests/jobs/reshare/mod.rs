@@ -16,5 +16,6 @@ mod placement;
 mod progress;
 mod retries;
 mod seven_firms;
+mod stranded;
 mod support;
 mod tags;

@@ -22,10 +22,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
-use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose, ResharePost};
 use curlew_messages::maintenance::{JobId, Losses, MaintenanceEvent, TOTALS_START};
+use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
 use self::attempt::{Attempt, Environment};
@@ -113,6 +113,20 @@ fn restrict_ranges(ranges: &[Range<u64>], selected: &[Range<u64>]) -> Vec<Range<
         parts.fold(None, |known, part| Some(cover_ranges(known, part))).unwrap_or_default()
     };
     ranges.iter().map(restrict_range).collect()
+}
+
+/// Keeps the latest [`MAX_FINISHED_COUNT`] of `finished`, and those whose result a late command needs: the
+/// latest refresh, and the drains that keep a leaver from retiring.
+fn truncate_finished(network: &Network, finished: &mut VecDeque<CampaignStatus>) {
+    let refresh = finished.iter().find(|it| it.purpose == Purpose::Refresh).map(|it| it.id);
+    let is_current = |&auditor: &AuditorId| network.is_current(NodeId::Auditor(auditor));
+    let is_needed = |campaign: &CampaignStatus| match &campaign.purpose {
+        _ if !network.has_revised_rules() => false,
+        Purpose::Drain(leavers) => campaign.stranded_count > 0 && leavers.iter().any(is_current),
+        _ => Some(campaign.id) == refresh,
+    };
+    let older = finished.split_off(finished.len().min(MAX_FINISHED_COUNT));
+    finished.extend(older.into_iter().filter(is_needed));
 }
 
 impl Resharing {
@@ -288,7 +302,7 @@ impl Resharing {
             }
             self.finished
                 .push_front(CampaignStatus { end_time_ms: Some(now_ms), ..campaign.status });
-            self.finished.truncate(MAX_FINISHED_COUNT);
+            truncate_finished(context.network, &mut self.finished);
         }
     }
 

@@ -257,6 +257,21 @@ impl Planner {
             count_firms(network, absent.chain(&self.lost).chain(corrupt).copied());
         let sets = claims.iter().map(|(&id, set)| (id, set));
         let counts = count_firms_by_position(network, range.clone(), sets);
+        // The claims of the avoided auditors list every row that must move away from them.
+        let avoided = &self.selector.avoided;
+        let has_all_claims =
+            !avoided.is_empty() && avoided.iter().all(|id| claims.contains_key(id));
+        let has_leavers_claims =
+            has_all_claims && !avoided.iter().any(|&id| is_active(context, id));
+        let mut leavers_rows = has_leavers_claims
+            .then(|| Vec::from_iter(avoided.iter().map(|id| claims[id].to_cursor())));
+        // Whether a row with too few claims is a reason to wait for the absent auditors.
+        let mut must_move = |position| {
+            !network.has_revised_rules()
+                || !context.inventory.is_empty_position(position)
+                    && (leavers_rows.as_mut())
+                        .is_none_or(|sets| sets.iter_mut().any(|contains| contains(position)))
+        };
         let (mut positions, mut assignment) = (Vec::new(), Assignment::default());
         for (position, count) in range.zip(counts.into_iter().map(usize::from)) {
             match count {
@@ -267,7 +282,9 @@ impl Planner {
                     break;
                 }
                 THRESHOLD.. => positions.push(position),
-                _ if count + absent_firm_count >= THRESHOLD => assignment.uncertain_count += 1,
+                _ if count + absent_firm_count >= THRESHOLD && must_move(position) => {
+                    assignment.uncertain_count += 1
+                }
                 _ => {
                     assignment.stranded_count +=
                         u64::from(is_credible_partial_claim(count, missing_firm_count));
@@ -281,10 +298,6 @@ impl Planner {
             assignment.stranded_count =
                 held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
         }
-        // The claims of the avoided auditors list every row that must move away from them.
-        let avoided = &self.selector.avoided;
-        let has_all_claims =
-            !avoided.is_empty() && avoided.iter().all(|id| claims.contains_key(id));
         Assignment {
             may_miss_rows: match network.has_revised_rules() {
                 true => {
