@@ -145,6 +145,15 @@ pub enum BackendError {
     Internal(String),
 }
 
+impl From<tokio::task::JoinError> for BackendError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        match error.is_cancelled() {
+            true => Self::Unavailable("the gateway is stopping".to_owned()),
+            false => Self::Internal("a task of the gateway has panicked".to_owned()),
+        }
+    }
+}
+
 /// Which query of the ledger nodes a check of recency waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecencyQuery {

@@ -152,9 +152,8 @@ async fn parse_items<
     get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
-    let describe_panic = |error| BackendError::Internal(format!("validation failed: {error}"));
     let parse = move || (parse_independent_records(&body.text, name), body);
-    let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(describe_panic)?;
+    let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(BackendError::from)?;
     let RecordList { records, is_array } = list?;
     let names = Vec::from_iter(
         records.iter().flatten().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
@@ -174,7 +173,7 @@ async fn parse_items<
             inputs,
         ))
     };
-    tokio::task::spawn_blocking(validate_items).await.map_err(describe_panic)?
+    tokio::task::spawn_blocking(validate_items).await.map_err(BackendError::from)?
 }
 
 /// Pairs the valid items among `contexts` with the backend's `results`.

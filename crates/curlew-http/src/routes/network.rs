@@ -36,8 +36,8 @@ pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
 ) -> Result<impl IntoResponse, ApiError> {
     gateway.open_view(RecencyQuery::Immediate).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
-    let encoding = (tokio::task::spawn_blocking(move || policy.encode()).await)
-        .map_err(|error| BackendError::Internal(format!("policy encoding failed: {error}")))?;
+    let encoding =
+        (tokio::task::spawn_blocking(move || policy.encode()).await).map_err(BackendError::from)?;
     Ok(([(POLICY_VERSION_HEADER, version)], encoding))
 }
 

@@ -250,7 +250,7 @@ async fn prepare_payments<B: GatewayBackend>(
         return prepare();
     }
     let result = tokio::task::spawn_blocking(prepare).await;
-    result.map_err(|error| BackendError::Internal(format!("validation failed: {error}")))?
+    result.map_err(BackendError::from)?
 }
 
 fn validate_payments(

@@ -66,8 +66,7 @@ pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
 pub(super) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, BackendError> {
-    let result = tokio::task::spawn_blocking(function).await.map_err(io::Error::from).flatten();
-    result.map_err(|error| {
+    tokio::task::spawn_blocking(function).await?.map_err(|error| {
         if curlew_lsm::is_corruption(&error) {
             return create_unavailable_error("the gateway has found a corrupt file and restarts");
         }
@@ -441,5 +440,19 @@ impl GatewayBackend for Backend {
         let holders =
             self.read_payments(position, move |index| get_holders(index, &network, position));
         holders.await?.ok_or(BackendError::NotFound)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_that_a_shutdown_cancels_is_unavailable() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        let result = handle.block_on(run_blocking(|| Ok(())));
+        assert!(matches!(result, Err(BackendError::Unavailable(_))), "{result:?}");
     }
 }
