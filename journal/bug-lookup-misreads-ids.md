@@ -4,11 +4,11 @@
 
 **Cause.** The command read the lines itself, without the decoding of the other readers.
 
-**Fix.** `read_payment_ids` uses that decoding.
+**Fix.** `read_payment_ids` uses that decoding. A model tester of that first fix found quoted ids, CR line ends and UTF-16 without a byte order mark still `unknown`; the first two are now read, and the last is an error.
 
-**Test.** `lookup_reads_the_ids_that_submit_prints_in_any_encoding`, seen to fail without the fix.
+**Tests.** The two `lookup_reads_*` tests, seen to fail without the fix.
 
-**Cost.** An id that really starts with an apostrophe and `=`, `+`, `-` or `@` needs a second apostrophe, as in a payments file.
+**Cost.** An id that really starts with an apostrophe and `=`, `+`, `-` or `@` needs a second apostrophe, and one that is enclosed in quotes needs quoting, as in a payments file.
 
 **Not changed.** For a row that `submit` had rejected as a conflict, `lookup` prints the state of the other payment with that id. It is a lookup by id, like its endpoint, and the manual now says so.
 Only a submission or an advice compares content; the first could queue a payment, and the second can show a position to a ledger node.

@@ -46,3 +46,21 @@ fn lookup_reads_the_ids_that_submit_prints_in_any_encoding() {
     cluster.write_file("ids.txt", "\n");
     assert!(cluster.run_command("lookup ids.txt --ids --member m01").expect_rows().is_empty());
 }
+
+#[test]
+fn lookup_reads_quoted_ids_and_carriage_returns_and_rejects_utf16_without_a_mark() {
+    let cluster = TestCluster::start(1);
+    let cells = [r#""INV ""1"",2""#, r#""b""#];
+    cluster
+        .write_payments("p.csv", &cells.map(|id| format!("{id},m01,m02,D,C,1.00,EUR,2027-01-08")));
+    cluster.run_command("submit p.csv --wait").expect_success();
+    let look_up_ids = |text: &str| {
+        cluster.write_file("ids.txt", text);
+        cluster.run_command("lookup ids.txt --ids --member m01")
+    };
+    for line_end in ["\n", "\r"] {
+        let rows = look_up_ids(&cells.join(line_end)).expect_rows();
+        assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
+    }
+    look_up_ids("b\0\n\0").expect_error(&["UTF-8"]);
+}
