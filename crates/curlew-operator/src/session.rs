@@ -32,7 +32,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// Loads the keys of `operators`, connects with the first whose firm is not retired, and follows the ledger
+    /// Loads the keys of `operators`, connects with the first of an active or else a leaving firm, and follows the ledger
     /// to its latest block. The keys are looked up in that block's roster, so they may have been rotated.
     pub async fn connect(operators: &[OperatorConfig]) -> anyhow::Result<Self> {
         Self::connect_with_timeout(operators, Duration::MAX).await
@@ -56,13 +56,16 @@ impl Session {
             }
         };
         let keystores = operators.iter().map(open_keystore).collect::<Result<Vec<_>, _>>()?;
-        let is_retired = |network: &Network, keystore: &Arc<dyn Keystore>| {
+        let has_status = |network: &Network, keystore: &Arc<dyn Keystore>, expected| {
             network.firm_records().any(|(_, firm, status)| {
-                status == Status::Retired && firm.operator_key == keystore.public_key()
+                status == expected && firm.operator_key == keystore.public_key()
             })
         };
-        let select_key_index =
-            |network: &Network| keystores.iter().position(|it| !is_retired(network, it));
+        let select_key_index = |network: &Network| {
+            (0..keystores.len())
+                .filter(|&index| !has_status(network, &keystores[index], Status::Retired))
+                .min_by_key(|&index| has_status(network, &keystores[index], Status::Leaving))
+        };
         let ledger = loop {
             let index = select_key_index(&network).unwrap_or(0);
             let keystore = keystores[index].clone();
@@ -76,16 +79,17 @@ impl Session {
                 break ledger;
             }
         };
-        let (mut approvers, has_other_key) = (Vec::new(), select_key_index(&network).is_some());
-        for (keystore, config) in keystores.into_iter().zip(operators) {
+        let (mut approvers, key_index) = (Vec::new(), select_key_index(&network));
+        for (index, (keystore, config)) in keystores.into_iter().zip(operators).enumerate() {
             let Some(NodeId::Operator(firm)) = network.find_node(keystore.public_key()) else {
                 // The files of a local cluster can lag behind a firm's retirement.
-                if has_other_key && is_retired(&network, &keystore) {
+                if key_index.is_some() && has_status(&network, &keystore, Status::Retired) {
                     continue;
                 }
                 bail!("the key in {} is no firm's operator key", config.key_file.display());
             };
-            approvers.push((firm, keystore));
+            let approver_index = if key_index == Some(index) { 0 } else { approvers.len() };
+            approvers.insert(approver_index, (firm, keystore));
         }
         Ok(Self { ledger, approvers })
     }

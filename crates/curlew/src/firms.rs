@@ -112,7 +112,9 @@ pub async fn rotate_keys(
     keys: FirmKeys,
     wait: bool,
 ) -> anyhow::Result<FirmReport> {
-    let is_own_key = keys.operator_key.is_some() && operators.session.firm() == firm;
+    let current_key = operators.network().get_public_key(NodeId::Operator(firm));
+    let is_own_key = keys.operator_key.is_some_and(|key| Some(key) != current_key)
+        && operators.session.firm() == firm;
     ensure!(
         !(wait && is_own_key),
         "--wait needs a connection that outlasts the rotated operator key"

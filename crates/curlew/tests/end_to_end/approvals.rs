@@ -217,6 +217,7 @@ fn owner_repeats_the_rotation_of_its_operator_key_only_while_that_is_in_force() 
     let second = format!("firm rotate-keys f01 --ledger-key {keys} --operator-key {second_key}");
     run_for_firms(&cluster, &second, 2..=6).expect_success();
     run_for_firms(&cluster, &second, 1..=1).expect_success();
+    run_for_firms(&cluster, &format!("{second} --wait"), 1..=1).expect_success();
     run_for_firms(&cluster, &format!("{first} --timeout 5"), 1..=1).expect_error(&["operator"]);
 }
 

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use curlew::cluster::{Node, Role};
+use curlew_node::config::{ConfigFile, OperatorConfig};
+use curlew_operator::session::Session;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -221,4 +223,19 @@ fn ledger_nodes_that_all_restart_empty_wait_for_the_history() {
     }
     cluster.run_command("cluster up").expect_success();
     assert_eq!(submit_payments(&cluster, 2)["proof"]["beacon_key"], first["proof"]["beacon_key"]);
+}
+
+#[tokio::test]
+async fn session_connects_with_the_key_of_a_firm_that_is_not_leaving() {
+    let cluster = TestCluster::create();
+    cluster.run_command("cluster up --firms 8 --auditors-per-firm 1 --members 2").expect_success();
+    submit_payments(&cluster, 1);
+    // The drain cannot finish with the auditors of 6 other firms.
+    cluster.run_command("cluster stop f01-a1 f08-a1").expect_success();
+    assert_eq!(cluster.run_command("firm remove f01").expect_json()["status"], "leaving");
+    let configs = ["f01", "f02"].map(|firm| {
+        OperatorConfig::load(&cluster.get_path(format!("cluster/operators/{firm}.toml"))).unwrap()
+    });
+    let session = Session::connect(&configs).await.unwrap();
+    assert_eq!(session.ledger.network().find_firm("f02"), Some(session.firm()));
 }
