@@ -241,3 +241,34 @@ fn statements_of_one_day_join_in_the_order_of_their_sequence() {
         assert_eq!(format_days(&read_statements(&[later, earlier]).unwrap()), ["08 500 500"]);
     }
 }
+
+#[test]
+fn closing_balance_after_the_end_of_the_period_adds_no_day() {
+    let forward_entry = format_entry(4, 30).replace(
+        "<Dt>2027-03-04</Dt></BookgDt>",
+        "<DtTm>2027-03-04T10:00:00</DtTm></BookgDt><ValDt><Dt>2027-03-05</Dt></ValDt>",
+    );
+    for end in ["05T00:00", "04T23:59", "04T24:00"] {
+        for (date, entries) in [
+            ("<DtTm>2027-03-05T00:00:00</DtTm>", format_entry(4, 30)),
+            ("<DtTm>2027-03-05T00:00:00</DtTm>", forward_entry.clone()),
+            ("<DtTm>2027-03-05T02:00:00Z</DtTm>", String::new()),
+            ("<Dt>2027-03-05</Dt>", format_entry(4, 30)),
+        ] {
+            let closing = format_balance("CLBD", 5, 530).replace("<Dt>2027-03-05</Dt>", date);
+            let parts =
+                [format_period("04T00:00", end), format_balance("OPBD", 4, 500), closing, entries];
+            let file = read_statements(&[parts.concat()]).unwrap();
+            assert_eq!(format_days(&file), ["04 500 530"], "{end} {date}");
+            assert!(file.idle_statements.is_empty());
+        }
+    }
+}
+
+#[test]
+fn period_may_end_at_hour_24() {
+    let week = format_statement(&format_period("02T00:00", "08T24:00"), "OPBD", 8, &[]);
+    assert_error(read_statements(&[week]), "several days");
+    let day = format_statement(&format_period("08T00:00", "08T24:00"), "OPBD", 7, &[]);
+    assert_eq!(format_days(&read_statements(&[day]).unwrap()), ["08 500 530"]);
+}

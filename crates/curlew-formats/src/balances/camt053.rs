@@ -53,7 +53,7 @@ pub(super) fn read_rows(
             let (statement, entries) = read_statement(&mut reader, element)?;
             let recipient = header.as_ref().and_then(|header| header.find("MsgRcpt"));
             let member = resolve_member(&statement, [recipient, addressee], options)?;
-            let balances @ [opening, _] = find_booked_balances(&statement)?;
+            let balances = find_booked_balances(&statement)?;
             let row = convert_statement(&statement, header.as_ref(), balances, member)?;
             if entries.reconcile_balances(&row) == Some(false) {
                 warnings.push(format!(
@@ -65,7 +65,7 @@ pub(super) fn read_rows(
                 pages.add_page(pagination, [&row; 2], None)?;
             }
             outer_rows.get_or_insert_with(|| [row.clone(), row.clone()])[1] = row.clone();
-            let rows = split_into_days(&statement, opening, &entries, row, warnings)?;
+            let rows = split_into_days(&statement, balances, &entries, row, warnings)?;
             rows.into_iter().try_for_each(&mut add_row)?;
         }
         if let Some(pagination) = header.as_ref().and_then(|header| header.find("MsgPgntn"))

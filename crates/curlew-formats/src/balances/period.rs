@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use curlew_rules::{Currency, MAX_BALANCE, SettlementDate};
 use jiff::SignedDuration;
-use jiff::civil::{Date, DateTime, Weekday};
+use jiff::civil::{Date, DateTime, Time, Weekday};
 
 use super::camt053::parse_signed_amount;
 use super::{BalanceRow, IdleDays};
@@ -36,6 +36,7 @@ pub(super) struct EntrySums {
     amounts_by_date: BTreeMap<Option<SettlementDate>, i128>,
     /// The same if a booking date without a time may be in a night cycle too.
     amounts_by_cycle_date: BTreeMap<Option<SettlementDate>, i128>,
+    last_booking_date: Option<SettlementDate>,
     currency: Option<Currency>,
     /// The entries have several currencies, or an amount is invalid.
     has_unknown_amount: bool,
@@ -52,6 +53,8 @@ impl EntrySums {
         }
         let cycle_date = find_business_date(entry, closing_date);
         let date = find_date(entry, &["BookgDt/Dt"]).or(cycle_date);
+        let booking_date = find_date(entry, &["BookgDt/DtTm"]).or(date);
+        self.last_booking_date = self.last_booking_date.max(booking_date);
         let sum = self.amounts_by_date.entry(date).or_default();
         let cycle_sum = self.amounts_by_cycle_date.entry(cycle_date).or_default();
         match parse_signed_amount(entry) {
@@ -69,6 +72,17 @@ impl EntrySums {
             return Err(entry.build_error("BookgDt", cause));
         }
         Ok(())
+    }
+
+    /// Returns the sums with those of `source` added to those of `target`.
+    fn merge_dates(&self, source: SettlementDate, target: SettlementDate) -> Self {
+        let mut sums = self.clone();
+        for amounts in [&mut sums.amounts_by_date, &mut sums.amounts_by_cycle_date] {
+            if let Some(amount) = amounts.remove(&Some(source)) {
+                *amounts.entry(Some(target)).or_default() += amount;
+            }
+        }
+        sums
     }
 
     fn has_date(&self, date: SettlementDate) -> bool {
@@ -120,6 +134,34 @@ fn find_date(parent: &Element, paths: &[&str]) -> Option<SettlementDate> {
     paths.iter().find_map(|path| parse_date_element(parent.find(path)?).ok())
 }
 
+/// Returns the local time at `path`. XML Schema allows `24:00:00` for the end of a day.
+fn find_time(parent: &Element, path: &str) -> Option<DateTime> {
+    parent.get_text(path).trim_end_matches('Z').replace("T24:00:00", "T23:59:59").parse().ok()
+}
+
+/// Returns the last day that `statement` covers. That precedes the `closing_date` of its `closing`
+/// balance if the period has ended by the start of that date, and nothing is booked on it.
+fn find_last_date(
+    statement: &Element,
+    closing: &Element,
+    entries: &EntrySums,
+    closing_date: SettlementDate,
+) -> SettlementDate {
+    let previous_date = SettlementDate(closing_date.0.saturating_sub(1));
+    let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"].map(|path| find_time(statement, path));
+    let Some((_, end)) = start.zip(end).filter(|(start, end)| start < end) else {
+        return closing_date;
+    };
+    let expected_end_date = if end.time() == Time::MIN { closing_date } else { previous_date };
+    let has_ended = find_date(statement, &["FrToDt/ToDtTm"]) == Some(expected_end_date);
+    // Some banks write the last day of a period with the time 00:00, so the period alone is no proof.
+    let is_confirmed = match entries.last_booking_date {
+        Some(date) if date >= previous_date => date == previous_date,
+        _ => find_time(closing, "Dt/DtTm").is_some_and(|time| time.hour() < FIRST_MIDNIGHT_HOUR),
+    };
+    if has_ended && is_confirmed { previous_date } else { closing_date }
+}
+
 /// The `FrToDt` of a statement.
 struct Period {
     first_date: SettlementDate,
@@ -130,10 +172,8 @@ struct Period {
 impl Period {
     /// Ignores a period that does not contain `closing_date`.
     fn from_statement(statement: &Element, closing_date: SettlementDate) -> Option<Self> {
-        let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"].map(|path| {
-            let local_time = statement.get_text(path).trim_end_matches('Z').parse::<DateTime>();
-            find_date(statement, &[path]).zip(local_time.ok())
-        });
+        let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"]
+            .map(|path| find_date(statement, &[path]).zip(find_time(statement, path)));
         let ((first_date, start), (last_date, end)) = (start?, end?);
         let start_hour = start.hour();
         let mut period = Self { first_date, start_hour, is_one_day: false };
@@ -155,12 +195,14 @@ impl Period {
 /// closing date are in `row`.
 pub(super) fn split_into_days(
     statement: &Element,
-    opening: &Element,
+    [opening, closing]: [&Element; 2],
     entries: &EntrySums,
     row: BalanceRow,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<BalanceRow>, InputError> {
-    let BalanceRow { line, date: closing_date, .. } = row;
+    let closing_date = find_last_date(statement, closing, entries, row.date);
+    let entries = entries.merge_dates(row.date, closing_date);
+    let (line, row) = (row.line, BalanceRow { date: closing_date, ..row });
     let period = Period::from_statement(statement, closing_date);
     let build_ambiguity_error = |date| {
         let cause = format!(
@@ -180,7 +222,7 @@ pub(super) fn split_into_days(
             };
             sums
         }
-        _ => entries.clone(),
+        _ => entries,
     };
     let opening_date = find_date(opening, &["Dt/Dt", "Dt/DtTm"]);
     let period_start = period.as_ref().map(|period| period.first_date);
