@@ -17,6 +17,7 @@ pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete
 pub use party_keys::derive_party_keys;
 use party_keys::{derive_institution_keys, unify_characters};
 
+use crate::normalization::NormalizedText;
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
 
 /// The keys that release 0.2.0 gave one value of a payment: the exact keys, which release 0.1.0 had
@@ -100,5 +101,12 @@ pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     }
     let institution_keys = derive_institution_keys(text);
     keys.retain(|key| !institution_keys.contains(key));
+    // The first 8 letters of a name with the syntax of a BIC are another party.
+    let code = NormalizedText::new(text).remove_punctuation();
+    if code.is_bic_or_name() && code.as_identifier() != code.as_name() {
+        let prefix_keys = expand_listed_identifier(&String::from_utf8_lossy(code.as_identifier()));
+        let party_keys = derive_party_keys(text);
+        keys.retain(|key| party_keys.contains(key) || !prefix_keys.contains(key));
+    }
     keys
 }

@@ -81,11 +81,11 @@ pub(super) struct LineValues {
     pub(super) values: Vec<String>,
     /// The values if a word is a BIC, a remark follows the name, or a number precedes it.
     pub(super) possible_values: Vec<String>,
-    /// The one word before a comma, which is a family name, or a whole name before a remark.
-    pub(super) leading_word: Option<String>,
-    /// The family name beside one given name. It is listed without variants, since that one word may
+    /// Each single word before a comma, which is a family name, or a whole name before a remark.
+    pub(super) leading_words: Vec<String>,
+    /// Each family name beside one given name. It is listed without variants, since that one word may
     /// still be a remark.
-    pub(super) family_name: Option<String>,
+    pub(super) family_names: Vec<String>,
     /// The names of the form `Family, Given` that precede a remark.
     pub(super) inverted_names: Vec<String>,
 }
@@ -114,7 +114,7 @@ pub(super) fn split_line(line: &str) -> LineValues {
     // The text after a separator may be an address, so only known given names count there.
     let persons = aliases.iter().filter_map(|alias| find_inverted_name(alias, true));
     result.inverted_names.extend(persons);
-    for alias in aliases.into_iter().chain(unjoined.as_deref()) {
+    for alias in aliases.iter().copied().chain(unjoined.as_deref()) {
         if is_name(alias) || is_number(alias) {
             let LineValues { values, possible_values, .. } = split_value(alias);
             result.possible_values.extend(values.into_iter().chain(possible_values));
@@ -133,13 +133,20 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let unlabeled_text = text
         .split_once(": ")
         .filter(|(label, _)| !label.contains(' ') || label.split(' ').any(is_name_label));
-    for text in [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1)) {
+    // Unlike a slash, `a.k.a.` starts no address.
+    let declared_aliases = (NAME_SEPARATOR.find_iter(&text).zip(aliases.iter().skip(1)))
+        .filter(|(separator, _)| separator.as_str() != " / ")
+        .map(|(_, alias)| *alias);
+    let texts = [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1));
+    for text in texts.chain(declared_aliases) {
         result.inverted_names.extend(find_inverted_name(text, false));
         match find_name_before_remark(text) {
             Some((name, ", ")) if !name.contains(' ') => {
                 match text.split_once(", ").and_then(|(_, rest)| parse_given_names(rest)) {
-                    Some(names) => result.family_name = (names.len() == 1).then(|| name.to_owned()),
-                    None => result.leading_word = Some(name.to_owned()),
+                    Some(names) => {
+                        result.family_names.extend((names.len() == 1).then(|| name.to_owned()))
+                    }
+                    None => result.leading_words.push(name.to_owned()),
                 }
             }
             name => result.possible_values.extend(name.map(|(name, _)| name.to_owned())),
@@ -149,22 +156,25 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let words = words.iter().copied().filter(|word| words.len() == 2 && !is_capitalized(word));
     let mut codes = parts.filter(|part| is_code(part)).chain(words);
     if let Some(code) = codes.find(|code| is_family_name(code, &text)) {
-        result.family_name = Some(code.to_owned());
+        result.family_names.push(code.to_owned());
     }
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
-    result.leading_word.take_if(|word| seen_values.contains(word));
+    result.leading_words.retain(|word| seen_values.insert(word.clone()));
     result
 }
 
 /// Returns `Family, Given` from the start of `text`, if other text accompanies it. With
-/// `requires_known_names`, or if `Family` is only a business term, `Given` must be known given names.
+/// `requires_known_names`, or if `Family` is only business terms, unlike `Le`,
+/// `Given` must be known given names.
 fn find_inverted_name(text: &str, requires_known_names: bool) -> Option<String> {
     let (_, [family_name, rest]) = INVERTED_NAME.captures(text)?.extract();
     let given_names = remove_remark(REMARK.split(rest).next()?).trim_end();
     let name = format!("{family_name}, {given_names}");
-    let may_be_person = parse_given_names(given_names).is_some()
-        || !(requires_known_names || (has_business_term(family_name) && !is_name(family_name)));
+    let is_generic =
+        family_name.contains(' ') && has_business_term(family_name) && !is_name(family_name);
+    let may_be_person =
+        parse_given_names(given_names).is_some() || !(requires_known_names || is_generic);
     (may_be_person && name != text && is_name(&name)).then_some(name)
 }
 

@@ -49,28 +49,31 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
-        let LineValues { values, possible_values, leading_word, family_name, inverted_names } =
+        let LineValues { values, possible_values, leading_words, family_names, inverted_names } =
             split_line(text);
         if values[0] != text {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
         }
-        let readings = [&possible_values, leading_word.as_slice()].concat().join(" and as ");
+        let readings = [&possible_values, leading_words.as_slice()].concat().join(" and as ");
         if !readings.is_empty() {
             self.add_warning(format!(
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
-        for name in leading_word.iter().chain(&inverted_names) {
+        for name in leading_words.iter().chain(&inverted_names) {
             self.add_keys(entry_index, &expand_listed_name(name, EntryKind::Unknown));
         }
-        if let Some(name) = family_name {
+        for name in family_names {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
         }
         for value in values.iter().chain(&possible_values) {
             if values.contains(value) || !is_family_name(value, text) {
                 self.add_identifier(entry_index, value);
             }
-            let has_word = !value.is_ascii() || value.split_whitespace().any(is_word);
+            // The words of `Li, Yi` are too short for `is_word`.
+            let is_inverted = value.contains(',') && !value.contains(char::is_numeric);
+            let has_word =
+                is_inverted || !value.is_ascii() || value.split_whitespace().any(is_word);
             // One word beside a number is its prefix, unless it is a legal form.
             let is_code = value.split_whitespace().any(is_number)
                 && value.split_whitespace().filter(|word| is_word(word)).count() < 2

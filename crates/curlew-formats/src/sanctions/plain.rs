@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, is_rounded_number,
-    is_screened,
+    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, has_business_term,
+    is_distinctive_name, is_incomplete_name, is_rounded_number, is_screened,
 };
 use regex::Regex;
 
@@ -135,7 +135,16 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
 fn is_name_with_commas(text: &str) -> bool {
     let parts = || text.split(',').map(str::trim);
     let is_identifier = |part: &str| !part.contains(' ') && part.contains(char::is_numeric);
+    // Before its legal form, as in `Tech24, Inc.`, a word with a digit is a name.
+    let is_company = |(part, next): (&str, &str)| {
+        part.contains(char::is_alphabetic)
+            && classify_identifier(part).is_none()
+            && has_business_term(next)
+            && !is_distinctive_name(next)
+            && is_incomplete_name(next)
+    };
+    let mut pairs = parts().zip(parts().skip(1).chain([""]));
     text.split(',').skip(1).all(|part| part.starts_with(char::is_whitespace))
-        && !parts().any(is_identifier)
+        && !pairs.any(|pair| is_identifier(pair.0) && !is_company(pair))
         && parts().filter_map(classify_identifier).count() <= 2
 }

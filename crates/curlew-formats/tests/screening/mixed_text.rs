@@ -403,8 +403,58 @@ fn person_with_the_family_name_first_is_listed_before_any_remark() {
 }
 
 #[test]
-#[should_panic(expected = "the given name first has no entry")]
-fn known_issue_family_name_with_an_article_matches_after_its_given_name() {
+fn family_name_with_an_article_matches_after_its_given_name() {
     let list = read_list("Al Plover, Qusai").unwrap();
     assert!(list.find_entry("Qusai Al Plover").is_some(), "the given name first has no entry");
+}
+
+#[test]
+fn alias_is_listed_before_a_remark() {
+    for (alias, listed) in [
+        ("John Snipe, DOB 02 Jan 1970", "John Snipe"),
+        ("Snipe, Qusai Saddam, DOB 02 Jan 1970", "Qusai Saddam Snipe"),
+        ("Shrike Trading, Moscow", "Shrike Trading Ltd"),
+        ("Exampleflot, Bandar Abbas", "Exampleflot"),
+    ] {
+        let list = read_list(&format!("Ivo Plover a.k.a. {alias}")).unwrap();
+        assert_matches(&list, &format!("Ivo Plover|{listed}"), "Moscow|Bandar Abbas");
+    }
+}
+
+#[test]
+fn text_after_a_slash_may_be_a_person_and_has_a_warning() {
+    let list = read_list("Ivo Plover / Snipe, Qusai, Iraq").unwrap();
+    assert_matches(&list, "Snipe, Qusai|Qusai Snipe", "Snipe|Iraq");
+    assert!(list.coverage().warnings[0].contains("as Snipe, Qusai, Iraq"));
+}
+
+#[test]
+fn identifier_matches_after_a_hyphenated_attached_or_cyrillic_label() {
+    assert_matches(
+        &read_list("XEVLFRPP\n7701234567").unwrap(),
+        "SWIFT-BIC: XEVLFRPP|Swift-Code: xevlfrpp|BIC: XEVL FR PP|BIC XEVL FRPP|ИНН 7701234567|\
+         инн: 7701234567|INN7701234567|IMO № 7701234567|Tax-ID 7701234567|№7701234567",
+        "ACCT-7701234567|ID7701234567|INN-7701234567|INNXEVLFRPP|Swift Xev Lfrpp",
+    );
+}
+
+#[test]
+fn exemption_of_a_name_does_not_clear_its_first_8_letters() {
+    for name in ["ALI HASANOVA", "ali hasanova", "Ali HASANOVA", "ALIHASANOVA"] {
+        let mut list = read_list("Ali Hasan\nAli Hasanova").unwrap();
+        list.remove_keys(&read_exemptions(write_file(name)).unwrap());
+        assert_matches(&list, "Ali Hasan|ALI HASAN", name);
+    }
+}
+
+#[test]
+fn name_with_a_digit_may_have_a_comma_before_its_legal_form() {
+    assert_matches(
+        &read_list("Tech24, Inc.\nB2B, LLC").unwrap(),
+        "Tech24 Inc|Tech24|B2B LLC",
+        "Inc",
+    );
+    for line in ["Tech24, Tech25", "ACCT17, Shrike Ltd", "SHRKGB2L, SA"] {
+        assert_error(read_list(line), "unrecognized list");
+    }
 }

@@ -56,3 +56,70 @@ fn initials_match_only_with_a_translation_of_their_form() {
         "QXB SA|QXB Oyj|QXD Co Ltd|QXD GmbH|Dunlin Inc",
     );
 }
+
+#[test]
+fn particles_stay_with_the_family_name_in_any_order() {
+    let particles = "Al |al-|El |el-|de |De La |del |van |van der |von |bin |Ben |Abu |La |Le |Di |dos |Ag |As-";
+    for particle in particles.split('|') {
+        let family = format!("{particle}Plover");
+        let listed = format!(
+            "Ivo Karl Anton {family}|Ivo {family}|{family}, Ivo|{family}, Ivo Karl Anton|Ivo K. {family}"
+        );
+        for line in [
+            format!("{family}, Ivo Karl Anton"),
+            format!("{family}, Ivo Karl Anton, DOB 02 Jan 1970"),
+            format!("Ivo Karl Anton {family}"),
+            format!("Ivo Karl Anton {family}").to_uppercase(),
+        ] {
+            let list = read_list(&line).unwrap();
+            assert!(list.find_entry(&format!("{family}, Ivo")).is_some(), "{line}");
+            assert_matches(&list, &listed, &format!("Karl {family}|Ivo Otto {family}"));
+        }
+        assert_matches(
+            &read_list(&format!("Ivo {family}")).unwrap(),
+            &format!("{family}, Ivo"),
+            "",
+        );
+    }
+}
+
+#[test]
+fn person_matches_although_a_part_of_the_name_is_a_business_term() {
+    for (line, listed) in [
+        ("Le, Van Minh", "Van Minh Le"),
+        ("Le, Qusai Minh, DOB 1970", "Qusai Minh Le"),
+        ("Plover, Ivo Karl de la", "de la Plover, Ivo|Ivo de la Plover"),
+        ("Xu, Bo", "Bo Xu"),
+        ("O, Ivo Karl", "Ivo Karl O"),
+        ("Plover, J. Ivo", "J. Ivo Plover"),
+        ("West, Ivo Karl", "Ivo West"),
+        ("Plover West, Ivo", "Ivo Plover West"),
+        ("Plover, Sue Ann", "Sue Ann Plover"),
+        ("Plover, Ivo I.", "Ivo Plover"),
+        ("Dunlin y Plover, Maria de Jesus", "Maria Dunlin y Plover"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, "");
+    }
+    let list = read_list("Stilt Al Plover Trading\nAS Knot Dunlin\nTere, S.A. de C.V.").unwrap();
+    assert_matches(&list, "", "Stilt Trading|AS Dunlin|Teresa");
+}
+
+#[test]
+fn listed_title_is_no_part_of_the_name() {
+    for line in [
+        "Dr. Ivo Karl Plover",
+        "General Ivo Karl Plover",
+        "Ivo Karl Plover Jr.",
+        "Ivo Karl Plover, PhD",
+        "Plover Jr., Ivo Karl",
+        "Plover, Dr. Ivo Karl",
+    ] {
+        assert_matches(&read_list(line).unwrap(), "Ivo Plover|Plover, Ivo", "Karl Plover");
+    }
+}
+
+#[test]
+fn middle_initials_match_with_the_family_name_first() {
+    let list = read_list("Ivo Karl Anton Plover").unwrap();
+    assert_matches(&list, "Plover, Ivo K.|PLOVER IVO K A", "Plover, Ivo B.");
+}

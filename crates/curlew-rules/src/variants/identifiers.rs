@@ -41,6 +41,9 @@ const LABEL_WORDS: [&str; 27] = [
 /// These labels need no separator after them.
 const ATTACHED_LABELS: [&str; 2] = ["IBAN", "IMO"];
 
+/// These need none before a number. Release 0.2.0 did not know that, so [`extract_code`] does not.
+const NUMBER_LABELS: [&str; 9] = ["INN", "MMSI", "OGRN", "БИК", "ИНН", "ОГРН", "№", "N°", "Nº"];
+
 /// A shorter code identifies nobody without its label.
 const MIN_CODE_LENGTH: usize = 5;
 
@@ -81,6 +84,28 @@ pub(super) fn remove_label_word(text: &str) -> Option<&str> {
             return Some(value.trim_start_matches(['-', ' ']));
         }
         (value.len() < rest.len()).then_some(value)
+    })
+}
+
+/// Returns the identifier after labels that [`extract_code`] may not know, as in `SWIFT-BIC: ABCD FR PP`.
+/// A hyphen before a number, as in `ACCT-123456`, is part of the identifier.
+pub(super) fn extract_labeled_code(text: &str) -> Option<NormalizedText> {
+    fn remove_label(text: &str) -> Option<&str> {
+        let number = NUMBER_LABELS.iter().find_map(|label| text.strip_prefix(label));
+        let hyphenated = text.split_once('-').filter(|(label, rest)| {
+            is_identifier_label(label) && remove_label_word(rest).is_some()
+        });
+        let rest = (remove_label_word(text).or(hyphenated.map(|parts| parts.1))).or(
+            number.filter(|rest| !rest.starts_with(|it: char| it.is_alphabetic() || it == '-'))
+        )?;
+        Some(rest.trim_start_matches([' ', ':', '.', '#', '/', '-']))
+    }
+    let text = text.trim().to_uppercase();
+    let value = std::iter::successors(remove_label(&text), |text| remove_label(text)).last()?;
+    extract_code(value).or_else(|| {
+        let is_grouped = matches!(value.find(' '), Some(4 | 6 | 8));
+        let has_bic_label = text.starts_with("BIC") || text.starts_with("SWIFT");
+        Some(NormalizedText::new(value)).filter(|it| has_bic_label && is_grouped && it.is_bic())
     })
 }
 

@@ -24,6 +24,11 @@ const MAX_ACRONYM_LENGTH: usize = 4;
 
 const PATRONYMIC_ENDINGS: [&str; 4] = ["VICH", "VNA", "ВИЧ", "ВНА"];
 
+/// The articles and prepositions that belong to the next part of a person's name.
+const PARTICLES: &str = "AB ABD ABDUL ABO ABOU ABU AD AF AG AIT AL AN AP AR AS ASH AT AZ BEN BIN \
+    BINT BINTE BINTI DA DAL DALLA DAS DE DEGLI DEI DEL DELLA DELLE DEN DER DES DI DO DOS DU EL I IBN \
+    IN LA LAS LE LO LOS MAC MC OULD TEN TER UL UR VAN VOM VON Y ZU";
+
 /// What a list declares the bearer of a name to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum EntryKind {
@@ -142,7 +147,6 @@ pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<Scr
     for index in 0..spellings.len() {
         spellings.extend(swap_conjunctions(&spellings[index]));
     }
-    let may_be_person = kind == EntryKind::Unknown && !has_business_term(name);
     for spelling in &spellings {
         add_spelling(spelling, keys);
         if spelling.contains([',', '.', '"', '«', '“']) {
@@ -152,8 +156,17 @@ pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<Scr
         if matches!(kind, EntryKind::Organization | EntryKind::Unknown) {
             add_organization(spelling, keys);
         }
-        if kind == EntryKind::Person || may_be_person {
+        if kind == EntryKind::Person
+            || (kind == EntryKind::Unknown && [name, spelling].into_iter().any(may_be_person))
+        {
             add_person(spelling, keys);
+        }
+        if matches!(kind, EntryKind::Person | EntryKind::Unknown)
+            && let Some((family_name, given_names)) = spelling.split_once(',')
+            && is_distinctive_name(given_names)
+        {
+            // A family name may have a business term or one letter, as in `Doe West, Jane`.
+            keys.push(derive_name_key(&Words::new(&format!("{given_names} {family_name}"))));
         }
     }
 }
@@ -213,18 +226,88 @@ fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
     }
 }
 
-/// Adds the name in both orders, with all, all but one and none of its middle names, with middle
-/// initials, and truncated after a title.
+/// Whether `name` has no business term other than particles, initials, titles and a family name of one
+/// word, as in `West, Jane`.
+fn may_be_person(name: &str) -> bool {
+    let remove_particles = |text| Words::new(text).filter(|_, word| !is_particle(word));
+    let is_personal = |text: &str| {
+        let words = Words::new(text);
+        // At either end of a name without a comma, `AG` is a legal form.
+        let is_name_part = |(indices, _): &LegalForm| {
+            let mut form = words.iter().take(indices.end).skip(indices.start);
+            (indices.start > 0 || name.contains(','))
+                && indices.end < words.word_count()
+                && form.all(|word| is_particle(word) || (word.len() == 1 && indices.start > 0))
+        };
+        words.filter(|_, word| !is_particle(word)).count_generic_words() == 0
+            && words.find_legal_forms(false).iter().all(is_name_part)
+    };
+    is_personal(name)
+        || is_personal(&remove_title_words(name))
+        || name.split_once(',').is_some_and(|(family_name, given_names)| {
+            let has_one_word = |text| remove_particles(text).word_count() <= 1;
+            // `Doe, Sue` has a legal form, which unlike that of `Acme, Inc.` is written as a name.
+            let is_word = given_names.trim().chars().skip(1).all(char::is_lowercase);
+            has_one_word(family_name) && (is_personal(given_names) || is_word)
+        })
+}
+
+fn is_particle(normalized_word: &[u8]) -> bool {
+    PARTICLES.split(' ').any(|particle| particle.as_bytes() == normalized_word)
+}
+
+/// Returns `name` as written, without its titles.
+fn remove_title_words(name: &str) -> String {
+    let untitled = Words::new(name).remove_titles().remove_salutations();
+    let is_name_part =
+        |part: &&str| Words::new(part).iter().any(|word| untitled.iter().any(|it| it == word));
+    let parts = name.split(',').map(|it| join_words(it.split_whitespace().filter(is_name_part)));
+    Vec::from_iter(parts.filter(|part| !part.is_empty())).join(", ")
+}
+
+/// Returns `name` with each particle in capitals, joined by a hyphen to the word that it belongs to:
+/// `VAN-DER-Doe, Jane` for `van der Doe, Jane` and for `Doe, Jane van der`.
+fn attach_particles(name: &str) -> String {
+    let is_particle_word = |word: &str| is_particle(Words::new(word).as_bytes());
+    let is_prefix = |word: &str| is_particle_word(word) && !word.ends_with([',', '.']);
+    let mut words = Vec::from_iter(name.split_whitespace());
+    if name.contains(',') {
+        let trailing_count = words.iter().rev().take_while(|word| is_prefix(word)).count();
+        words.rotate_right(trailing_count);
+    }
+    let last_word = words.pop().unwrap_or_default();
+    let format_word = |word: &str| match is_prefix(word) {
+        true => format!("{}-", word.to_uppercase()),
+        false => format!("{word} "),
+    };
+    String::from_iter(words.into_iter().map(format_word)) + last_word
+}
+
+/// Adds the variants of `name` as written, without its titles, and with its particles attached, since a
+/// title or a particle may also be a given name. Adds `name` truncated after a title too.
 fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     // One title of each length.
     for title in ["MR", "MRS", "PROF", "PROF."] {
         add_reduced_line(&format!("{title} {name}"), keys);
     }
+    let untitled = remove_title_words(name);
+    let attached = attach_particles(&untitled);
+    let mut readings = vec![name, &untitled, &attached];
+    readings.dedup();
+    readings.into_iter().for_each(|reading| add_name_parts(reading, keys));
+}
+
+/// Adds a person's `name` in both orders: with all, all but one and none of its middle names, and with
+/// middle initials.
+fn add_name_parts(name: &str, keys: &mut Vec<ScreeningKey>) {
     let (given_names, family_name) = split_person_name(name);
     let [first_name, middle_names @ ..] = &given_names[..] else { return };
     let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
-    // Only a comma shows that a name of two parts has its family name first.
-    if (middle_names.is_empty() && !name.contains(','))
+    let family_words = Words::new(&family_name);
+    let has_particle =
+        family_words.word_count() > 1 && family_words.iter().next().is_some_and(is_particle);
+    // Only a comma or a particle shows which of two parts is the family name.
+    if (middle_names.is_empty() && !name.contains(',') && !has_particle)
         || [*first_name, &family_name].iter().any(is_initial)
     {
         return;
@@ -240,11 +323,9 @@ fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     let initials =
         middle_names.iter().filter_map(|name| name.chars().find(|letter| letter.is_alphabetic()));
     for initial_count in [1, middle_names.len()] {
-        add_parts([
-            first_name,
-            &String::from_iter(initials.clone().take(initial_count)),
-            &family_name,
-        ]);
+        let initials = String::from_iter(initials.clone().take(initial_count));
+        add_parts([first_name, &initials, &family_name]);
+        add_parts([&family_name, first_name, &initials]);
     }
 }
 

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use unicode_normalization::UnicodeNormalization;
 
 use super::identifiers::{
-    derive_bank_key, extract_code, find_all_bics, has_iban_syntax, remove_label_word,
-    split_all_ibans,
+    derive_bank_key, extract_code, extract_labeled_code, find_all_bics, has_iban_syntax,
+    remove_label_word, split_all_ibans,
 };
 use super::names::{derive_reduced_key, has_business_term};
 use crate::normalization::NormalizedText;
@@ -35,6 +35,7 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
         // A capitalized word is a name, unless it has the label of an identifier.
         let has_label = remove_label_word(text.trim()).is_some();
         codes.extend(extract_code(if has_label { &uppercase_text } else { text }));
+        codes.extend(extract_labeled_code(text));
     }
     let is_separator = |character: char| character.is_whitespace() || character == ',';
     let is_one_word = text.is_ascii() && !text.trim_matches(is_separator).contains(is_separator);
