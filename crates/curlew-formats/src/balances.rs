@@ -7,7 +7,6 @@ mod pages;
 mod period;
 mod signs;
 
-use std::collections::BTreeMap;
 use std::io::Read;
 
 pub use csv_reader::BALANCE_COLUMNS;
@@ -49,9 +48,11 @@ pub struct BalanceFile {
     /// The values of those columns that may mark a debit. A caller must not drop one, unless other data
     /// confirms the balances of its rows.
     pub possible_signs: Vec<PossibleSign>,
-    /// By column index and line, the short cells under a title such as `account_type`. They need no
-    /// confirmation, but other data may show that they are signs, so a conversion keeps them.
-    pub type_cells: BTreeMap<usize, BTreeMap<u64, String>>,
+    /// The indices of those columns that have short cells under a title such as `account_type`. They
+    /// need no confirmation, but other data may show that they are signs.
+    pub type_column_indices: Vec<usize>,
+    /// For each ignored column, its cell in each of `rows`.
+    pub ignored_cells: Vec<csv::StringRecord>,
     /// Whether the file holds ISO 20022 messages, which name no member.
     pub is_camt053: bool,
     /// What a user should know about the file.
@@ -118,8 +119,9 @@ pub fn read_balances(
     }
     let ignored_columns = Vec::from_iter(columns.iter().map(|column| column.title.clone()));
     let has_negative_balance = rows.iter().any(|row| row.balances.iter().any(|&it| it < 0));
-    let type_cells = columns.iter_mut().map(|column| std::mem::take(&mut column.type_cells));
-    let type_cells = type_cells.enumerate().filter(|(_, cells)| !cells.is_empty()).collect();
+    let ignored_cells = columns.iter_mut().map(|it| std::mem::take(&mut it.cells)).collect();
+    let type_column_indices =
+        (0..columns.len()).filter(|&index| columns[index].has_type_cell).collect();
     let possible_signs = (columns.into_iter().enumerate())
         .flat_map(|(index, column)| column.into_possible_signs(index, has_negative_balance))
         .collect();
@@ -146,7 +148,8 @@ pub fn read_balances(
         ambiguous_statements,
         ignored_columns,
         possible_signs,
-        type_cells,
+        type_column_indices,
+        ignored_cells,
         is_camt053,
         warnings,
     })

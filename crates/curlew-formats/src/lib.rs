@@ -26,7 +26,7 @@ pub use payment_ids::read_payment_ids;
 pub use payments::{
     FORMER_FIELDS_COLUMN, LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin,
     PaymentReader, PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell,
-    read_payments,
+    read_payments, validate_new_row,
 };
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,

@@ -8,7 +8,7 @@ mod list_cells;
 
 use std::io::Read;
 
-pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN};
+pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::PaymentRecord;
 pub use former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
@@ -64,7 +64,8 @@ pub fn read_payments<'a>(
 /// message do, so a caller reads the file to its end before it submits any.
 ///
 /// Amounts and dates are rewritten in the spelling that [`PaymentRecord`] requires. The caller
-/// validates each record, and locates a failure with [`InputError::from_payment_error`].
+/// checks each record with [`validate_new_row`], and locates a failure with
+/// [`InputError::from_payment_error`].
 pub struct PaymentReader<'a> {
     format: Format<'a>,
     has_payment: bool,

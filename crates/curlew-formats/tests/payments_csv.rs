@@ -328,6 +328,21 @@ fn rounded_number_is_an_error_in_every_party_column() {
     assert!(read_records(format!("{HEADER},other_identifiers\n{ROW},1E12;1.E-TRADE+12")).is_ok());
 }
 
+#[test]
+fn time_after_a_comma_a_gap_or_a_compact_date_is_ignored() {
+    let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
+    for cell in [
+        "1/18/2027, 10:00:00 AM",
+        "18.01.2027, 14:30",
+        "Jan 18 2027  1:00PM",
+        "20270118T103000",
+        "20270118T103000+01:00",
+    ] {
+        let records = read_records(format!("{header}\np,m01,m02,D,C,1,EUR,\"{cell}\"")).unwrap();
+        assert_eq!(records[0].settlement_date, "2027-01-18", "{cell}");
+    }
+}
+
 const TEXT: &str = "[a-z'=@\"é-]([a-zé ,;'\"\n]{0,8}[a-z\"])?";
 
 proptest! {

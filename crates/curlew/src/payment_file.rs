@@ -13,7 +13,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::parallel::map_in_parallel;
-use curlew_formats::{LocatedPayment, PaymentOptions, PaymentReader, read_payments};
+use curlew_formats::{
+    LocatedPayment, PaymentOptions, PaymentReader, read_payments, validate_new_row,
+};
 use curlew_rules::{PaymentRecord, ValidatedFields};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -127,13 +129,13 @@ impl PaymentFile {
         check_record: impl Fn(&PaymentRecord, &ValidatedFields) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<FileSummary> {
         let parse_record = |record: &PaymentRecord| {
-            let fields = record.validate()?;
+            let fields = validate_new_row(record)?;
             check_record(record, &fields).map(|()| fields)
         };
         self.parse_rows(parse_record).await
     }
 
-    /// Like [`Self::check_rows`], but `parse_record` replaces [`PaymentRecord::validate`].
+    /// Like [`Self::check_rows`], but `parse_record` replaces [`validate_new_row`].
     pub async fn parse_rows(
         &self,
         parse_record: impl Fn(&PaymentRecord) -> anyhow::Result<ValidatedFields> + Sync,

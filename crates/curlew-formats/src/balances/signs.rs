@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use csv::StringRecord;
+
 use crate::InputError;
 use crate::table::{has_title_word, normalize_title};
 
@@ -127,8 +129,10 @@ pub(super) struct IgnoredColumn {
     marks: BTreeMap<String, (String, Vec<u64>)>,
     /// The number of distinct `marks` that are no debit symbols, up to one above the maximum.
     unknown_mark_count: usize,
-    /// By line, the cells with the syntax of a sign under a title such as `account_type`.
-    pub(super) type_cells: BTreeMap<u64, String>,
+    /// Whether a cell has the syntax of a sign under a title such as `account_type`.
+    pub(super) has_type_cell: bool,
+    /// The cell of each row.
+    pub(super) cells: StringRecord,
 }
 
 impl IgnoredColumn {
@@ -160,12 +164,14 @@ impl IgnoredColumn {
             has_dash: false,
             marks: BTreeMap::new(),
             unknown_mark_count: 0,
-            type_cells: BTreeMap::new(),
+            has_type_cell: false,
+            cells: StringRecord::new(),
         })
     }
 
     /// Fails if `cell` is the mark of a debit, and records it if it may be one.
     pub(super) fn observe_cell(&mut self, line: u64, cell: &str) -> Result<(), InputError> {
+        self.cells.push_field(cell);
         let mark = extract_mark(cell);
         let is_any_of = |marks: &str| marks.split(' ').any(|it| it == mark);
         let is_dash = DASHES.contains(&&*mark);
@@ -176,9 +182,7 @@ impl IgnoredColumn {
             TitleKind::Description => false,
             TitleKind::Side => true,
             TitleKind::Attribute => {
-                if self.has_sign_word && has_sign_syntax(cell, &mark) {
-                    self.type_cells.insert(line, cell.to_owned());
-                }
+                self.has_type_cell |= self.has_sign_word && has_sign_syntax(cell, &mark);
                 DEBIT_SYMBOLS.contains(&&*mark)
             }
             TitleKind::Unknown => has_sign_syntax(cell, &mark),

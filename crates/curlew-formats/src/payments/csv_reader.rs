@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use curlew_rules::{
-    MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number, is_screened,
+    MAX_PARTY_LENGTH, PaymentError, PaymentFault, PaymentRecord, ValidatedFields, contains_iban,
+    is_rounded_number, is_screened,
 };
 
 use super::former_fields::{FORMER_FIELDS_COLUMN, parse_former_fields};
@@ -265,11 +266,20 @@ impl RowConverter {
 }
 
 /// Whether `cell` is a rounded number that no repetition of a file can have either. The other spellings
-/// of a party are refused by [`PaymentRecord::validate`], which applies only to a new payment.
+/// are refused by [`validate_new_row`], which applies only to a new payment.
 fn is_rounded_cell(field: &str, cell: &str) -> bool {
     let is_spreadsheet_form =
         matches!(cell.as_bytes(), [b'1'..=b'9', b'.' | b',', .., b'E', b'+', _, _]);
-    (field == "payment_id" || (field != "amount" && is_spreadsheet_form)) && is_rounded_number(cell)
+    field != "amount" && is_spreadsheet_form && is_rounded_number(cell)
+}
+
+/// Validates a file's `record` as a new payment. Unlike the API, it refuses a `payment_id` that is a
+/// rounded number, which may stand for several payments.
+pub fn validate_new_row(record: &PaymentRecord) -> Result<ValidatedFields, PaymentError> {
+    if is_rounded_number(&record.payment_id) {
+        return Err(PaymentError::new("payment_id", PaymentFault::RoundedNumber));
+    }
+    record.validate()
 }
 
 type SplitCell = fn(&str) -> Vec<Cow<'_, str>>;

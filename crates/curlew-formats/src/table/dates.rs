@@ -92,9 +92,15 @@ fn parse_unambiguous_date(text: &str) -> Option<SettlementDate> {
 
 /// Removes a time of day, such as the `00:00:00` that database exports append.
 fn remove_time(cell: &str) -> &str {
+    if let [date @ .., b'T', b'0'..=b'2', b'0'..=b'9'] =
+        cell.as_bytes().get(..11).unwrap_or_default()
+        && date.iter().all(u8::is_ascii_digit)
+    {
+        return &cell[..date.len()];
+    }
     let Some((before_colon, _)) = cell.split_once(':') else { return cell };
     let before_hour = before_colon.trim_end_matches(|character: char| character.is_ascii_digit());
-    before_hour.strip_suffix([' ', 'T']).unwrap_or(cell)
+    before_hour.strip_suffix([' ', 'T']).map_or(cell, |date| date.trim_end_matches([' ', ',']))
 }
 
 /// Returns the readings of `text` with the day first and with the month first.

@@ -321,29 +321,32 @@ fn read_file(file: &PaymentFile, member: Option<String>) -> anyhow::Result<Balan
     Ok(content)
 }
 
-/// Prints the rows of a balance `file`. It keeps the cells that may be signs, so that a submission of
-/// the output checks them.
+/// Prints the rows of a balance `file`, with the columns that may hold signs. CSV can be submitted, so it
+/// has combined statements, and every ignored column, since any of them enables the check for signs.
 pub fn print_balances(file: &PaymentFile, format: Format) -> anyhow::Result<()> {
     let content = read_file(file, None)?;
-    let mut cells_by_column = content.type_cells;
-    for sign in &content.possible_signs {
-        let cells = sign.lines.iter().map(|&line| (line, sign.cell.clone()));
-        cells_by_column.entry(sign.column_index).or_default().extend(cells);
+    let (mut columns, mut kept_cells) = (BALANCE_COLUMNS.to_vec(), Vec::new());
+    for (index, title) in content.ignored_columns.iter().enumerate() {
+        let may_hold_sign = content.type_column_indices.contains(&index)
+            || content.possible_signs.iter().any(|sign| sign.column_index == index);
+        if may_hold_sign {
+            print_notice!(
+                "warning: {}: column {title:?} may hold the sign of a balance, and is kept for the \
+                 check of `curlew statement submit`",
+                file.path().display()
+            );
+        }
+        if may_hold_sign || format == Format::Csv {
+            columns.push(title);
+            kept_cells.push(&content.ignored_cells[index]);
+        }
     }
-    let mut columns = BALANCE_COLUMNS.to_vec();
-    for title in cells_by_column.keys().map(|&index| &content.ignored_columns[index]) {
-        print_notice!(
-            "warning: {}: column {title:?} may hold the sign of a balance, and is kept for the check \
-             of `curlew statement submit`",
-            file.path().display()
-        );
-        columns.push(title);
-    }
+    let is_combined = content.is_camt053 && format == Format::Csv;
+    let rows = if is_combined { &content.statements } else { &content.rows };
     let mut writer = RowWriter::open_stdout(format, &columns)?;
-    for (line, record) in &content.rows {
-        let signs =
-            cells_by_column.values().map(|cells| cells.get(line).map(String::as_str).into());
-        writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(signs)))?;
+    for (index, (_, record)) in rows.iter().enumerate() {
+        let cells = kept_cells.iter().map(|it| it.get(index).filter(|it| !it.is_empty()).into());
+        writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(cells)))?;
     }
     Ok(writer.finish()?)
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use curlew_client::api::{PaymentLookup, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
+use curlew_formats::validate_new_row;
 use curlew_rules::{
     Currency, MemberId, PaymentError, PaymentFault, PaymentRecord, ValidatedFields,
 };
@@ -118,7 +119,7 @@ impl RowChecker<'_> {
     }
 
     fn parse_new_payment(&self, record: &PaymentRecord) -> Result<ValidatedFields, PaymentError> {
-        let fields = record.validate()?;
+        let fields = validate_new_row(record)?;
         let fault = PaymentFault::CurrencyWithoutLimits(fields.currency);
         let has_limit = self.currencies.contains(&fields.currency);
         has_limit.then_some(fields).ok_or(PaymentError::new("currency", fault))

@@ -38,6 +38,7 @@ mod reaudit_listing;
 mod reaudit_stall;
 mod receiver_privacy;
 mod refusals;
+mod repeated_files;
 mod replicas;
 mod roster_waits;
 mod screening;

@@ -134,6 +134,12 @@ fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
     let table = cluster.run_offline("validate types.csv --output csv").expect_success();
     cluster.write_file("converted.csv", table);
     cluster.run_command("statement submit converted.csv").expect_error(&["line 2: account_type: "]);
+    // And under any other title.
+    let note_header = header.replace("strona", "note");
+    cluster.write_file("notes.csv", format!("{note_header}\nm03,EUR,2027-01-09,5,5,Wn"));
+    let table = cluster.run_offline("validate notes.csv --output csv").expect_success();
+    cluster.write_file("converted.csv", table);
+    cluster.run_command("statement submit converted.csv").expect_error(&["line 2: note: "]);
 
     // A confirmed row of the file determines the opening balance of the next date.
     let rows = "m02,EUR,2027-01-08,6,7,A\nm02,EUR,2027-01-09";
