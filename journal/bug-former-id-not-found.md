@@ -16,4 +16,4 @@ Only ISO 20022 payments can share a former id, so any other row now keeps an acc
 ## A rounded party
 
 The tester's other lead was right: the reader refused a party such as `1.5E+3` before any lookup, although earlier releases had accepted it. It now refuses only the spelling that they refused, and
-validation refuses the others for a new payment. `rounded_party_that_an_earlier_release_accepted_can_be_repeated` failed without that. A rounded `payment_id` stays an error in any file, since it may merge two payments.
+validation refuses the others for a new payment. `rounded_party_that_an_earlier_release_accepted_can_be_repeated` failed without that. The same holds for [a rounded `payment_id`](bug-valid-files-refused.md).

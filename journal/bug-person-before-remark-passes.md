@@ -12,4 +12,4 @@
 
 **Cost.** More keys: `Stilt, Bandar Abbas, Iran` also gets those of `Stilt, Bandar Abbas`.
 
-**Open.** `Al Plover, Qusai` matches only in that order, with or without a remark. There was no time for an attempt; `known_issue_family_name_with_an_article_matches_after_its_given_name` shows it. A lead is `may_be_person` in `derive_listed_keys`.
+`Al Plover, Qusai` had [another cause](bug-person-variants-missing.md).

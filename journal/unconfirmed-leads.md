@@ -11,7 +11,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | jobs | A checkpoint compares exposures before it has verified the totals, and opens them afterwards. No second reader has checked that for privacy. | its author |
 | jobs | Losses that stay on record for stranded rows make partial claims credible, so liars may inflate a campaign's `stranded_count`. With 4 of 7 auditors down, censuses are slow. | reading; one run |
 | replicas | An array got 409 with a part accepted, without a fault of its coordinator. Relayed locks may have fixed it. | 1 of 14,447 arrays; 0 of 19,249 since |
-| files | A payment of an earlier release with a rounded `payment_id` is refused even as a repetition. `validate` drops columns such as `note`, so its output skips the check for signs. A list line that ends in `/ Madrid, Spain, EU` matches `Madrid, Spain`. | the authors of the fixes |
 | storage | Repairs move rows onto the temporary directories of auditors without their volumes. Replacing 4 of those at once leaves such rows with 3 shares, which is beyond the bound of 2 losses. | two model testers |
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
