@@ -192,6 +192,11 @@ pub trait GatewayBackend: Send + Sync + 'static {
         query: RecencyQuery,
     ) -> impl Future<Output = Result<(), BackendError>> + Send;
 
+    /// Whether another gateway process of the member can decide a payment that is pending at this one.
+    fn has_replicas(&self) -> bool {
+        false
+    }
+
     /// Makes the first states of later submissions at least those that any of the member's gateway
     /// processes has reported. It precedes a submission whose response shows pending payments.
     fn synchronize_states(&self) -> impl Future<Output = Result<(), BackendError>> + Send {

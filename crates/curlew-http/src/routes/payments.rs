@@ -79,7 +79,12 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         let body = progress.wait_for_stream().await;
         return Ok((headers, [(CONTENT_TYPE, NDJSON)], body).into_response());
     };
-    let results: Vec<_> = (payment_ids.into_iter().zip(progress.wait_for_states().await))
+    let states = progress.wait_for_states().await;
+    // Only `Wait::None` has proved that this process was not replaced before the admission.
+    let is_unproven = query.wait != Wait::None && gateway.backend.has_replicas();
+    let headers =
+        (headers, View::from_mark(is_unproven && states.contains(&PaymentState::Pending)));
+    let results: Vec<_> = (payment_ids.into_iter().zip(states))
         .map(|(payment_id, state)| PaymentResult { payment_id, state })
         .collect();
     if is_array {

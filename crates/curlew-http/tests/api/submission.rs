@@ -98,6 +98,23 @@ async fn wait_ends_with_pending_states() {
 }
 
 #[tokio::test]
+async fn replica_marks_a_pending_state_that_no_read_barrier_precedes() {
+    let fixture = Fixture::start().await;
+    let is_incomplete = async |query: &str| {
+        let response =
+            fixture.send_post(&format!("/v1/payments?{query}"), &build_payments(1)).await;
+        assert_eq!(response.status(), 200);
+        response.headers().contains_key(curlew_api::INCOMPLETE_HEADER)
+    };
+    assert!(!is_incomplete("timeout_ms=20").await);
+    fixture.backend.lock_state().has_replicas = true;
+    assert!(is_incomplete("timeout_ms=20").await);
+    assert!(!is_incomplete("wait=none").await);
+    fixture.backend.accept_payments(1);
+    assert!(!is_incomplete("timeout_ms=20").await);
+}
+
+#[tokio::test]
 async fn stream_omits_pending_payments_and_ends_at_timeout() {
     let fixture = Fixture::start().await;
     let body = serde_json::to_vec(&build_payments(2)).unwrap();

@@ -230,6 +230,10 @@ impl GatewayBackend for Backend {
         self.prove_recency(query).await.map(drop)
     }
 
+    fn has_replicas(&self) -> bool {
+        matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
+    }
+
     async fn synchronize_states(&self) -> Result<(), BackendError> {
         self.execute_request(Request::Synchronize, |_, _| Some(())).await
     }

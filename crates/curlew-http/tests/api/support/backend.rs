@@ -30,6 +30,7 @@ pub struct State {
     pub is_stalled: bool,
     /// Whether `check_recency` fails.
     pub is_stale: bool,
+    pub has_replicas: bool,
     /// The `is_ambiguous` of the `OutdatedStatement` errors that the next submissions get, the last first.
     pub outdated_statements: Vec<bool>,
     /// Whether statements are refused as `TotalsNotFixed`.

@@ -35,6 +35,10 @@ impl GatewayBackend for TestBackend {
         }
     }
 
+    fn has_replicas(&self) -> bool {
+        self.lock_state().has_replicas
+    }
+
     async fn check_recency(&self, _: curlew_http::RecencyQuery) -> Result<(), BackendError> {
         match self.lock_state().is_stale {
             true => Err(BackendError::Unavailable("the gateway is cut off".into())),
