@@ -9,9 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    ItemOutcome, LatestReaudits, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER,
-    PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate,
-    Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
+    ItemOutcome, LatestReaudits, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentLookup,
+    PaymentQuery, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate, Problem, ProblemKind,
+    RefusalReason, SubmitQuery, Wait,
 };
 use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
 use tokio::sync::mpsc;
@@ -22,7 +22,7 @@ use crate::body::{JsonBody, is_media_type};
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{PaymentLookups, PaymentResults, Payments};
-use crate::parsing::{RecordList, parse_payments, parse_records};
+use crate::parsing::{RecordList, parse_independent_records, parse_payments};
 use crate::recency::View;
 use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
 
@@ -133,9 +133,13 @@ pub(crate) async fn look_up_payments<B: GatewayBackend>(
     request: Request,
 ) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
-    let payment_ids = parse_records(&body.text, "payment_id", MAX_PAYMENT_COUNT)?.records;
-    let (view, results) = find_payments(&gateway, payment_ids).await?;
-    Ok((view, Json(describe_outcomes(results))))
+    let items = parse_independent_records::<String>(&body.text, "payment_id")?.records;
+    let (view, results) =
+        find_payments(&gateway, items.iter().flatten().cloned().collect()).await?;
+    let mut results = results.into_iter();
+    let get_result =
+        |item: Result<_, _>| item.and_then(|_| results.next().expect("each id has one"));
+    Ok((view, Json(describe_outcomes(items.into_iter().map(get_result)))))
 }
 
 async fn find_payments<B: GatewayBackend>(

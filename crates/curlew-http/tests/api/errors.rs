@@ -179,3 +179,16 @@ async fn stalled_backend_gets_503() {
     fixture.backend.lock_state().is_stalled = true;
     expect_retry_after(fixture.send_get("/v1/status").await, ProblemKind::Unavailable).await;
 }
+
+#[tokio::test]
+async fn malformed_item_of_a_lookup_affects_only_itself() {
+    let fixture = Fixture::start().await;
+    fixture.send_post("/v1/payments?wait=none", &build_payments(1)).await;
+    let response = fixture.send_post("/v1/payments/lookup", &json!([null, "0", 7])).await;
+    assert_eq!(response.status(), 200);
+    let outcomes: Vec<Value> = read_json(response).await;
+    assert_eq!(outcomes[1]["result"]["payment_id"], "0");
+    for index in [0, 2] {
+        assert_eq!(outcomes[index]["problem"]["type"], "/problems/malformed-request");
+    }
+}
