@@ -98,7 +98,10 @@ pub fn describe_blockage(network: &Network, blockage: &Blockage) -> Option<Value
     let remedy = if !lost.is_empty() {
         format!("curlew write-off {}", Vec::from_iter(lost.iter().map(u64::to_string)).join(" "))
     } else if let Some(name) = absent.first() {
-        format!("start {name}, or if its disk is gone, run `curlew auditor replace {name} --lost`")
+        format!(
+            "start {name}, or if its disk is gone, run `curlew auditor replace {name} --lost`; if it \
+             runs and stays absent, check its links, then replace it without --lost"
+        )
     } else if claimants.is_empty() {
         "wait for the holders' votes, and check the links between them".into()
     } else {
@@ -122,13 +125,25 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn remedy_for_a_row_with_five_claimants_declares_no_loss() {
+    /// Returns the remedy for a waiting row with `claimant_count` claimants.
+    fn get_remedy(claimant_count: u16, absent: &[AuditorId]) -> String {
         let genesis = serde_json::from_str(include_str!("../../../../fixtures/0.1.0/genesis.json"));
         let network = Network::new(genesis.unwrap()).unwrap();
-        let claimants = (0..5).map(AuditorId).collect();
-        let blockage = Blockage { waiting: [1].into(), claimants, ..Blockage::default() };
-        let remedy = describe_blockage(&network, &blockage).unwrap()["remedy"].to_string();
+        let claimants = (0..claimant_count).map(AuditorId).collect();
+        let absent = absent.iter().copied().collect();
+        let blockage = Blockage { waiting: [1].into(), claimants, absent, ..Blockage::default() };
+        describe_blockage(&network, &blockage).unwrap()["remedy"].to_string()
+    }
+
+    #[test]
+    fn remedy_for_an_absent_holder_covers_one_that_runs() {
+        let remedy = get_remedy(4, &[AuditorId(4)]);
+        assert!(remedy.contains("replace it without --lost"), "{remedy}");
+    }
+
+    #[test]
+    fn remedy_for_a_row_with_five_claimants_declares_no_loss() {
+        let remedy = get_remedy(5, &[]);
         assert!(!remedy.replace("without --lost", "").contains("lost"), "{remedy}");
     }
 }

@@ -1,6 +1,8 @@
 //! Repairs from 5 holders while a liar has a seat in every possible committee.
 
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::PostBody;
+use curlew_messages::maintenance::reshare::ResharePost;
 use curlew_sim::{Config, DiskState};
 
 use super::collusion::{SUBSHARE_ROUND, forge_shares_without_keys};
@@ -100,4 +102,15 @@ fn known_issue_holder_with_wrong_shares_among_seven_firms_blocks_no_repair() {
     abort_tag_checks(&mut network, LIAR);
     restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 120_000);
     assert_repaired(&network, true);
+}
+
+#[test]
+#[should_panic(expected = "the row is not repaired")]
+fn known_issue_holder_that_withholds_posts_among_seven_firms_blocks_no_repair() {
+    let mut network = start_network(vec![1; 7]);
+    network.simulation.set_post_filter(|post| {
+        post.auditor != LIAR || matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
+    });
+    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 240_000);
+    assert!(network.simulation.list_rows()[&1].len() >= 6, "the row is not repaired");
 }
