@@ -12,7 +12,7 @@ pub struct CustodySnapshot {
     pub source: String,
     /// The time since it was asked.
     pub age_ms: u64,
-    /// The running resharing campaigns, then the latest finished ones.
+    /// The deferred and the running resharing campaigns, then the latest finished ones.
     pub campaigns: Vec<CampaignSummary>,
     /// The checkpoints of the daily totals.
     pub checkpoints: CheckpointSummary,
@@ -42,7 +42,7 @@ pub struct CheckpointSummary {
 /// One resharing campaign.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CampaignSummary {
-    /// The campaign's number.
+    /// The campaign's number, or 0 for a repair that is recorded and has not started.
     pub id: u64,
     /// Why it runs: `drain`, `loss`, `damage`, `missing_seats`, `refresh`, or `request` if a
     /// checkpoint or a re-audit waits for it.

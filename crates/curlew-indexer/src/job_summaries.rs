@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use curlew_api::{CampaignSummary, ReauditSummary};
+use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reaudit::ReauditStatus;
-use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
+use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose};
 use curlew_messages::{AuditorId, Network, NodeId};
 
 /// Returns the name of the purpose, and the auditors that it is about.
@@ -42,6 +43,26 @@ pub fn summarize_campaign(
         elapsed_seconds: elapsed_ms as f64 / 1000.0,
         estimated_seconds_left: estimate_seconds_left(done, total, elapsed_ms),
     }
+}
+
+/// Summarizes the deferred repairs of `status` as unfinished campaigns with id 0, then its campaigns.
+pub fn summarize_campaigns(status: &Status, network: &Network) -> Vec<CampaignSummary> {
+    let deferred = status.deferred_repairs.iter().map(|purpose| CampaignStatus {
+        id: CampaignId(0),
+        purpose: purpose.clone(),
+        // The scope is fixed at the start, and an empty one would count as 100% done.
+        position_count: 1,
+        finished_position_count: 0,
+        moved_count: 0,
+        exception_count: 0,
+        stranded_count: 0,
+        unverified_count: 0,
+        failed_tag_count: 0,
+        start_time_ms: status.time_ms,
+        end_time_ms: None,
+    });
+    let campaigns = deferred.chain(status.campaigns.iter().cloned());
+    campaigns.map(|campaign| summarize_campaign(&campaign, network, status.time_ms)).collect()
 }
 
 /// Returns `status` as the API and the command line show it.

@@ -10,7 +10,7 @@ use curlew_messages::{Network, NodeId, maintenance};
 use curlew_rules::SettlementDate;
 
 use crate::index::Index;
-use crate::job_summaries::{summarize_campaign, summarize_reaudit};
+use crate::job_summaries::{summarize_campaigns, summarize_reaudit};
 use crate::listing::{add_reaudits, read_transactions};
 use crate::summary::Summary;
 
@@ -20,15 +20,12 @@ pub fn summarize_maintenance(
     source: NodeId,
     status: &maintenance::Status,
 ) -> CustodySnapshot {
-    let maintenance::Status { time_ms, campaigns, checkpoints, reaudits, .. } = status;
+    let maintenance::Status { time_ms, checkpoints, reaudits, .. } = status;
     let format_dates = |dates: &[SettlementDate]| dates.iter().map(ToString::to_string).collect();
     CustodySnapshot {
         source: network.get_name(source),
         age_ms: 0,
-        campaigns: campaigns
-            .iter()
-            .map(|campaign| summarize_campaign(campaign, network, *time_ms))
-            .collect(),
+        campaigns: summarize_campaigns(status, network),
         reaudits: reaudits.iter().map(summarize_reaudit).collect(),
         checkpoints: CheckpointSummary {
             checkpoint_count: checkpoints.checkpoint_count,

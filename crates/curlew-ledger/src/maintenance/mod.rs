@@ -275,6 +275,7 @@ impl Maintenance {
             schedule: self.schedule,
             block_retention: self.block_retention(),
             campaigns: resharing.list_campaigns(),
+            deferred_repairs: resharing.list_deferred_repairs(),
             suspects: resharing.list_suspects(main_path.network),
             broken_links: self.fault_table.links.list_recent(main_path),
             pending_motions: motions.list_pending(),

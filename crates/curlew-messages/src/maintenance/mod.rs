@@ -178,6 +178,8 @@ pub struct Status {
     pub block_retention: BlockRetention,
     /// The running campaigns, then the latest finished ones.
     pub campaigns: Vec<CampaignStatus>,
+    /// The recorded losses and corruption whose campaigns have not started.
+    pub deferred_repairs: Vec<reshare::Purpose>,
     /// The auditors that resharing avoids, each with whether it is evicted.
     pub suspects: Vec<(AuditorId, bool)>,
     /// The pairs of running auditors that had no connection at the start of a recent job.

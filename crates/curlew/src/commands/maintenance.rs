@@ -1,6 +1,6 @@
 //! `curlew status` and `curlew refresh`.
 
-use curlew_indexer::job_summaries::{summarize_campaign, summarize_reaudit};
+use curlew_indexer::job_summaries::{summarize_campaigns, summarize_reaudit};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Motion;
@@ -49,8 +49,6 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
         let suspects = status.suspects.iter().filter(|it| it.1 == expects_evicted);
         suspects.map(|(auditor, _)| get_name(auditor)).collect()
     };
-    let campaigns =
-        status.campaigns.iter().map(|it| summarize_campaign(it, network, status.time_ms));
     let list_firms = |firms: &[FirmId]| Vec::from_iter(firms.iter().map(get_firm_name));
     let describe_motion = |motion| {
         status
@@ -108,7 +106,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },
         "job_faults": describe_job_faults(network, &status, &header.suspended),
-        "campaigns": campaigns.collect::<Vec<_>>(),
+        "campaigns": summarize_campaigns(&status, network),
         "reaudits": reaudits.collect::<Vec<_>>(),
         "pending_policy_changes": pending_policy_changes.collect::<Vec<_>>(),
         "pending_motions": pending_motions.collect::<Vec<_>>(),

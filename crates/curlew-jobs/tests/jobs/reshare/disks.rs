@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use curlew_indexer::job_summaries::summarize_campaigns;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::ReshareEvent;
@@ -420,4 +421,30 @@ fn repeated_corruption_is_recorded_before_its_repair_is_due() {
     }
     assert_eq!(list_recorded(simulation).len(), 1 + 8);
     assert_repaired(&mut network, 1..61);
+}
+
+#[test]
+fn deferred_repair_is_listed_as_an_unfinished_campaign() {
+    let list_unfinished = |simulation: &Simulation| {
+        let campaigns =
+            summarize_campaigns(&simulation.get_status(), &simulation.fixture().network);
+        let unfinished = campaigns.into_iter().filter(|it| !it.finished);
+        Vec::from_iter(unfinished.map(|it| (it.id, it.purpose, it.percent)))
+    };
+    let mut network = Network::start(5, 20);
+    let simulation = &mut network.simulation;
+    // The interval between two repairs doubles to 32 s.
+    for interval_ms in [1000, 1500, 2500, 4500, 8500, 16_500, 3000] {
+        add_finding(simulation, DiskFinding::Corruption(1..21));
+        simulation.run_for(interval_ms);
+    }
+    assert_eq!(list_unfinished(simulation), []);
+    add_finding(simulation, DiskFinding::Corruption(1..21));
+    simulation.run_for(1000);
+    assert_eq!(list_unfinished(simulation), [(0, "damage".into(), 0)]);
+    restart_auditor(simulation, DiskState::Empty, 5000);
+    assert_eq!(list_unfinished(simulation), [(0, "loss".into(), 0), (0, "damage".into(), 0)]);
+    simulation.run_for(30_000);
+    assert_eq!(list_unfinished(simulation), []);
+    assert_repaired(&mut network, 1..21);
 }

@@ -97,6 +97,18 @@ impl Resharing {
         }
     }
 
+    /// Returns the purposes of the campaigns that [`Self::start_deferred_repair`] has yet to start.
+    pub(crate) fn list_deferred_repairs(&self) -> Vec<Purpose> {
+        let repairs =
+            self.deferred_repairs.iter().filter(|&(&id, _)| !self.losses.is_permanent(id));
+        let purposes = repairs.flat_map(|(&auditor, repair)| {
+            let loss = repair.loss_height.map(|_| Purpose::Loss(vec![auditor]));
+            let is_corrupt = !repair.corrupt_ranges.is_empty();
+            loss.into_iter().chain(is_corrupt.then_some(Purpose::Corruption(auditor)))
+        });
+        purposes.collect()
+    }
+
     /// Starts the campaigns for the recorded findings of `auditor`, and returns whether it had any.
     pub(crate) fn start_deferred_repair(
         &mut self,
