@@ -22,3 +22,7 @@ Three aborts of one range by crashes do the same. One post and three fields of t
 
 See `known_issue_holder_with_wrong_shares_among_seven_firms_blocks_no_repair`. Release 0.2.0 has this limit too. Five values do not show which one is wrong, and any 4 fit a cubic. Only the tags can tell, and their check
 needs all 7 seats. A move without it would let one liar destroy a row that has 4 honest holders, so the row waits for an eighth firm.
+
+A holder that claims its rows and posts nothing else has the same effect: see `known_issue_holder_that_withholds_posts_among_seven_firms_blocks_no_repair`. A model tester of the fixes showed it twice
+on real processes, where `auditor replace` without `--lost` and `firm add` each ended it. `status` advised only starting that auditor or `--lost`, since it also skips the census.
+The advice now names the replacement (`remedy_for_an_absent_holder_covers_one_that_runs`).

@@ -10,6 +10,9 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | jobs | With two withholders, a step closed early and an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
 | jobs | A checkpoint compares exposures before it has verified the totals, and opens them afterwards. No second reader has checked that for privacy. | its author |
 | jobs | Losses that stay on record for stranded rows make partial claims credible, so liars may inflate a campaign's `stranded_count`. With 4 of 7 auditors down, censuses are slow. | reading; one run |
+| jobs | A campaign counted 190 stranded rows, although 83 were lost. | one run with 6 overlapping corruptions |
+| jobs | After two auditors restart together, `job_faults` advises repairing their link for about 90 s. | one run |
+| jobs | With 3 corrupt auditors and one with wrong shares, 8 rows did not move in 130 s. That fits the documented case of 4 holders with a liar. | one run |
 | replicas | An array got 409 with a part accepted, without a fault of its coordinator. Relayed locks may have fixed it. | 1 of 14,447 arrays; 0 of 19,249 since |
 | storage | Repairs move rows onto the temporary directories of auditors without their volumes. Replacing 4 of those at once leaves such rows with 3 shares, which is beyond the bound of 2 losses. | two model testers |
 
