@@ -49,3 +49,28 @@ Another model, which wrote none of them, read those four edits and every change 
 | `early_statement_on_a_later_connection_is_admitted_...` | Yes. It required the refusal of a correction that release 0.2.0 documents. | Both cases still have an exact result. But it was the only check that a proxy's copy of an early statement replaces no correction, and no expected failure shows that case. |
 | `advice_with_another_payment_id_is_a_mismatch` | No. | Stricter: one more field. |
 | the simulator's record of an empty page | Yes. It attributed an isolated replica's page to the first process. | As strict. Only a fault of the answering process excuses the page, and a ledger stall excuses none of the sender's replicas. |
+
+## Changes after 8138182a
+
+A third model, which wrote none of them, read every change of an existing test, helper or simulator check up to 8825061a, and three earlier ones. It also read the unchanged tests whose
+timing the member drain and the later report of `accepted` alter. It ran none.
+
+| test | was the old check wrong? | judgement |
+| --- | --- | --- |
+| the simulator's `check_unverified_row` | It forbade the move that now repairs a row despite a liar among 7 firms. | **Weaker** than that fix needs. It counts only honest holders that take part, so it also excuses a row with a lying, evicted or omitted sixth holder. The exception should count those. |
+| the seeds' removal of a member | No. | **Weaker.** Their submission after the removal now lies within the drain, so it no longer meets the policy that ends the eligibility. The result of `wait_for_member_drains` is ignored. They should assert it, and submit a payment afterwards. |
+| `refuse_before_removal`, `removal_of_its_counterparty_frees_the_id_...` | No. | **Weaker**, although the drain did not change their text. They now end within it, so they no longer reach the rule for an ineligible member. Each should also run with `complete_removal`. |
+| the fault scenario `few-holders` | No. | **Weaker**, although unchanged. It lists the accepted payments 700 ms after the first, and one without a verdict is now reported about that late. It still fails if none with 3 holders is listed. It should wait longer. |
+| `liar_gets_few_repairs_started_...` | Yes. Its 8 records a minute [contradict true holder counts](bug-repeated-loss-recorded-late.md). | Weaker by necessity: it allows 121, which is exactly the ledger's limit. The bound of 7 repairs is as strict. |
+| `delayed_statement_does_not_replace_balances_...`, `delayed_statement_with_the_as_of_...` | They predate the distinction between the two rejections. | As strict for a delayed copy, which still gets one exact rejection. Only a call that is still waiting retries it, and that overlaps the repetition. `client_retries_an_outdated_statement_only_while_...` covers the client. |
+| `final_facts.rs` | Its premise ended: an export has no re-audit certificate. | Narrower: it requires a valid certificate, and no longer its `pass`. `reaudit.rs` verifies a re-audit certificate and its verdict. |
+| seed 92957, an expected failure | It depended on one run. | As strict. `checkpoint::corruption` scripts its cause, was an expected failure before the fix, and also bounds the failed attempts. |
+| `accepted_payments_get_verdicts_after_every_node_loses_power`, `every_replica_serves_the_verdict_...`, `forged_votes_do_not_displace_...`, `nine_releases_give_the_verdict_...` | Their premise ended: the client learns of an acceptance later than its gateway. | As strict. They read the gateway's index or counter, so each fault keeps its instant. Waiting for the client would have weakened them. |
+| the simulator's index and advice log | No. | As strict. A flush still completes at once unless a scenario stalls it, so no seed crashes a gateway between the request and the flush. Only a process that never completed its index counts as added. |
+| `earlier_positions_are_unknown_once_...` | Yes. An added process has lost no mark. | As strict: one exact result. New tests require `Unknown` after a loss, a revert or a missed majority. |
+| `change_members`, `pass_command`, `queued_payment_to_a_removed_member_...`, the expected failure of a voided submission | No. | As strict. They wait for the drain, and keep their assertions. |
+| the repairs among 7 firms | No. | Stricter: the same faults and time, and also the mark and the record. |
+| `repair_for_a_checkpoint_that_lacks_a_suspect_...` | Yes. It could crash former holders. | As strict: it now always crashes two present ones. |
+| `refusal_for_too_few_auditors_...`, `unknown_debit_mark_...`, `certificates_and_shares_outlive_a_firm`, `ledger_refuses_a_reused_name_...`, `owner_repeats_the_rotation_...` | No. | Each gains cases. |
+
+The other changes only removed `should_panic`, shared a helper, or followed a new field or variant.

@@ -18,10 +18,4 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
-Changed tests that a second reader judged weaker, or has not read; the others are [reviewed](changed-tests-review.md):
-
-| test | change |
-| --- | --- |
-| `liar_gets_few_findings_recorded_...` | Weaker: it allows 121 records a minute instead of 8, since each loss is recorded at once. It limits repairs to 7. [The earlier bound cannot return](bug-repeated-loss-recorded-late.md). |
-| two tests of delayed statements | They expect a rejection that the Rust client retries. |
-| `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
+[The review of changed tests](changed-tests-review.md) marks those that are weaker.
