@@ -265,14 +265,14 @@ impl Simulation {
 
     /// A row moves without a check only from 4 holders, or from 5 if its plan at `height` evicts or
     /// omits another, and only if its tags are not proved or that plan forces it. It also moves
-    /// from 5 if a liar has a seat in every committee.
+    /// from 5 if it has no further holder, honest or not, and a liar has a seat in every committee.
     fn check_unverified_row(&mut self, position: u64, previous: &Generation, height: u64) {
         let mut plans = self.generations.plans[&height].iter();
         let plan = plans.find(|plan| plan.positions.iter().any(|it| it == position));
         let plan = plan.expect("a committed position is planned");
         let is_left_out = |id: &AuditorId| plan.evicted.contains(id) || plan.ambiguous.contains(id);
         let has_eviction = previous.holders.iter().any(is_left_out);
-        let holder_count = previous.holders.iter().filter(|&&id| {
+        let share_holders = Vec::from_iter(previous.holders.iter().copied().filter(|&id| {
             let mut rows = self.get_vault(id).list_all_rows().into_iter();
             let is_acknowledged = |row: &Row| {
                 row.info.committee.find_seat(id).is_some_and(|seat| row.info.holders.contains(seat))
@@ -282,9 +282,10 @@ impl Simulation {
                     && row.info.generation == previous.height
                     && is_acknowledged(&row)
             }) && self.auditors[usize::from(id.0)].loss_height.is_none()
-                && !is_left_out(&id)
-                && !(has_eviction && self.auditors[usize::from(id.0)].was_disturbed)
-                && self.is_honest_in_jobs(id)
+        }));
+        let holder_count = share_holders.iter().filter(|&&id| {
+            let is_excused = has_eviction && self.auditors[usize::from(id.0)].was_disturbed;
+            !is_left_out(&id) && !is_excused && self.is_honest_in_jobs(id)
         });
         let holder_count = holder_count.count();
         let is_well_formed =
@@ -295,8 +296,11 @@ impl Simulation {
         let has_valid_tags =
             (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
         let needs_tags = has_valid_tags && plan.repair_mode != RepairMode::AssumeLoss;
+        // No node can distinguish a liar that denies its share from a holder that has lost it.
+        let denies_share = |id| !self.is_honest_in_jobs(id) && plan.non_holders.contains(&id);
+        let remaining_count = share_holders.iter().filter(|&&id| !denies_share(id)).count();
         let is_uncheckable =
-            self.has_unavoidable_liar(plan) && holder_count <= PROMISED_THRESHOLD + 1;
+            self.has_unavoidable_liar(plan) && remaining_count <= PROMISED_THRESHOLD + 1;
         if !is_uncheckable
             && (holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags)
         {

@@ -162,21 +162,29 @@ fn run_random_schedule(
             Action::EndFault(index) => simulation.end_fault(faults[&index]),
         }
     }
-    if must_accept_payments(&simulation) {
-        let member =
-            *simulation.list_honest_senders().choose(&mut random).expect("1 member cheats");
-        simulation.submit_payments(member, 1, usize::MAX);
-    }
-    simulation.wait_for_quiescence();
+    check_payment_liveness(&mut simulation, &mut random);
     // A late daily verdict shows only in a run that goes on for long enough.
     if job_random.random_ratio(1, 10) {
         simulation.run_for(2 * VERDICT_TIMEOUT_MS + 10_000);
     }
-    simulation.wait_for_member_drains();
+    assert!(simulation.wait_for_member_drains(), "seed {seed}: a member's drain timed out");
+    // The end of a drain changes the policy, usually after the last scheduled payment.
+    if simulation.config.receive_only_member.is_some() {
+        check_payment_liveness(&mut simulation, &mut random);
+    }
     simulation.wait_for_jobs();
     simulation.record_reaudits();
     simulation.record_holder_counts();
     simulation.finish()
+}
+
+/// Submits a payment if the network must accept one, and waits for quiescence.
+fn check_payment_liveness(simulation: &mut Simulation, random: &mut impl Rng) {
+    if must_accept_payments(simulation) {
+        let member = *simulation.list_honest_senders().choose(random).expect("1 member cheats");
+        simulation.submit_payments(member, 1, usize::MAX);
+    }
+    simulation.wait_for_quiescence();
 }
 
 /// Whether enough firms have an active auditor that acknowledges: 7, or 6 in a network without substitutes.

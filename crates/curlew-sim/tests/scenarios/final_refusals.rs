@@ -8,8 +8,8 @@ use curlew_indexer::GroupRow;
 use curlew_indexer::index::Table;
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::DayWindows;
 use curlew_messages::maintenance::day::WallTime;
-use curlew_messages::maintenance::{DayWindows, Motion};
 use curlew_messages::message::Message;
 use curlew_rules::{Currency, LimitRow, PaymentRecord, Policy, SettlementDate, SizeClass};
 use curlew_sim::{Config, FIRST_DATE, Simulation};
@@ -18,7 +18,7 @@ use crate::idempotency::{
     admit_payment, create_record, drop_deals, erase_gateway, get_next_position, submit_once,
     tag_former_payment, tag_payment,
 };
-use crate::member_drain::complete_removal;
+use crate::member_drain::{begin_removal, complete_removal};
 use crate::pruning::prune_blocks;
 use crate::support::*;
 
@@ -68,6 +68,7 @@ fn refusal_for_a_future_date_outlasts_the_window_and_other_content() {
 /// and other content with its id.
 fn refuse_before_removal(
     tag_attempt: fn(&Simulation, &PaymentRecord) -> TaggedPayment,
+    remove_member: fn(&mut Simulation),
 ) -> (Simulation, PaymentRecord, TaggedPayment) {
     let day_windows = Some(DayWindows::default());
     let mut simulation = start_simulation(Config { day_windows, ..Config::new(0, 7) });
@@ -79,8 +80,7 @@ fn refuse_before_removal(
     admit_payment(&mut simulation, attempt).unwrap();
     simulation.run_for(15_000);
     deliver_all_frames(&mut simulation);
-    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
-    simulation.run_for(2000);
+    remove_member(&mut simulation);
     let settlement_date = SettlementDate(FIRST_DATE.0 + 99).to_string();
     let other_content =
         tag_payment(&simulation, &PaymentRecord { settlement_date, ..record.clone() });
@@ -89,22 +89,28 @@ fn refuse_before_removal(
 
 #[test]
 fn refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits() {
-    for tag_attempt in [tag_payment, tag_former_payment] {
-        let (mut simulation, record, other_content) = refuse_before_removal(tag_attempt);
-        let payment = tag_payment(&simulation, &record);
-        assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
-        simulation.run_for(1000);
-        assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+    for remove_member in [begin_removal, complete_removal] {
+        for tag_attempt in [tag_payment, tag_former_payment] {
+            let (mut simulation, record, other_content) =
+                refuse_before_removal(tag_attempt, remove_member);
+            let payment = tag_payment(&simulation, &record);
+            assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
+            simulation.run_for(1000);
+            assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+        }
     }
 }
 
 #[test]
 fn removal_does_not_free_the_id_of_a_refusal_that_an_earlier_release_indexed() {
-    let (mut simulation, record, other_content) = refuse_before_removal(tag_former_payment);
-    simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
-    let payment = tag_payment(&simulation, &record);
-    assert_eq!(admit_payment(&mut simulation, other_content), Err(Rejection::Conflict(0)));
-    assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+    for remove_member in [begin_removal, complete_removal] {
+        let (mut simulation, record, other_content) =
+            refuse_before_removal(tag_former_payment, remove_member);
+        simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
+        let payment = tag_payment(&simulation, &record);
+        assert_eq!(admit_payment(&mut simulation, other_content), Err(Rejection::Conflict(0)));
+        assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
+    }
 }
 
 fn set_currencies(simulation: &mut Simulation, codes: &[&[u8; 3]]) {

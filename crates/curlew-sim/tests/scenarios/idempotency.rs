@@ -4,11 +4,11 @@ use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
 use curlew_messages::NodeId;
 use curlew_messages::entry::Tag;
-use curlew_messages::maintenance::Motion;
 use curlew_messages::message::Message;
 use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
+use crate::member_drain::{begin_removal, complete_removal};
 use crate::support::*;
 
 pub fn create_record(simulation: &Simulation, payment_id: &str) -> PaymentRecord {
@@ -213,17 +213,18 @@ fn two_rows_with_one_id_conflict_even_if_one_has_a_barred_date() {
 
 #[test]
 fn removal_of_its_counterparty_frees_the_id_of_a_refused_payment() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    let record = create_record(&simulation, "a");
-    let counterparty = simulation.fixture().members.names()[2].clone();
-    let corrected = tag_payment(&simulation, &PaymentRecord { counterparty, ..record.clone() });
-    drop_deals(&mut simulation);
-    let payment = simulation.submit_record(record);
-    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
-    assert_eq!(admit_payment(&mut simulation, corrected.clone()), Err(Rejection::Conflict(0)));
-    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
-    simulation.run_for(2000);
-    assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
+    for remove_member in [begin_removal, complete_removal] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        let record = create_record(&simulation, "a");
+        let counterparty = simulation.fixture().members.names()[2].clone();
+        let corrected = tag_payment(&simulation, &PaymentRecord { counterparty, ..record.clone() });
+        drop_deals(&mut simulation);
+        let payment = simulation.submit_record(record);
+        assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
+        assert_eq!(admit_payment(&mut simulation, corrected.clone()), Err(Rejection::Conflict(0)));
+        remove_member(&mut simulation);
+        assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
+    }
 }
 
 /// Restarts the gateway with an empty disk.

@@ -13,7 +13,8 @@ use crate::support::*;
 
 const INELIGIBLE: PaymentState = PaymentState::Refused(RefusalReason::MemberNotEligible);
 
-fn begin_removal(simulation: &mut Simulation) {
+/// Removes [`OTHER_MEMBER`], and returns during its drain.
+pub fn begin_removal(simulation: &mut Simulation) {
     simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
     simulation.run_for(2000);
 }
