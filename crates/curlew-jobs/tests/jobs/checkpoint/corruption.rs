@@ -1,8 +1,8 @@
 //! Honest auditors whose shares of a checkpoint's inputs are corrupt.
 
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::reaudit::Rule;
+use curlew_messages::maintenance::{Motion, Schedule};
 use curlew_rules::SettlementDate;
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 
@@ -85,4 +85,20 @@ fn liar_that_reports_corruption_delays_no_breach() {
             assert_breach_is_reported(&mut harness, usize::MAX);
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "breach_delay_ms is")]
+fn known_issue_breach_shows_within_sixty_seconds_despite_corruption_and_a_withholding_auditor() {
+    let liar = JobLiar { behaviour: JobBehaviour::WithheldFragments, probability: 1.0 };
+    for seed in 0..8 {
+        let job_liars = [(AuditorId(6), liar)].into();
+        let config = Config { job_liars, max_link_delay_ms: 60, ..create_config(seed, 8) };
+        let mut harness = corrupt_locked_inputs(config, &[3]);
+        let start_ms = harness.simulation.now_ms();
+        harness.wait_until(|it| !it.reports.is_empty());
+        let breach_delay_ms =
+            Schedule::default().checkpoint_interval_ms + harness.simulation.now_ms() - start_ms;
+        assert!(breach_delay_ms < 60_000, "breach_delay_ms is {breach_delay_ms}");
+    }
 }
