@@ -131,7 +131,7 @@ impl Services {
         }
         match &mut self.stuck_checkpoint {
             Some(checkpoint) => checkpoint.repair.start_jobs(context, &mut self.resharing, true),
-            None => self.resharing.start_priority_jobs(context),
+            None => self.resharing.start_priority_jobs(context, self.checkpoints.get_progress()),
         }
         self.reaudits.advance(context, &mut self.resharing);
         self.retention.advance(context, &mut self.resharing, &self.reaudits);

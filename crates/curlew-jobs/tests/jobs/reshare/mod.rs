@@ -2,6 +2,7 @@
 
 mod attacks;
 mod blame;
+mod blocked_checkpoints;
 mod broken_links;
 mod campaigns;
 pub mod collusion;

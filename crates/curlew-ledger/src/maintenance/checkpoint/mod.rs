@@ -33,7 +33,7 @@ use super::day::Days;
 use super::driver::{Backoff, JobDriver, RetryState};
 use super::faults::Role;
 use super::jobs::Access;
-use super::reshare::Resharing;
+use super::reshare::{CheckpointProgress, Resharing};
 
 /// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
 const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
@@ -177,6 +177,15 @@ impl Checkpoints {
             open_dates: days.list_dates().into_iter().collect(),
             closing_dates: days.list_closing_dates().collect(),
             totals_write_off_count: self.totals_write_off_count,
+        }
+    }
+
+    /// A checkpoint is overdue once one of its repairs has timed out, or its immediate attempts have failed.
+    pub(super) fn get_progress(&self) -> CheckpointProgress {
+        let Some(Task { retry, .. }) = &self.task else { return CheckpointProgress::Idle };
+        match retry.repair_timeout_count > 0 || retry.attempt_count >= IMMEDIATE_ATTEMPT_COUNT {
+            true => CheckpointProgress::Overdue,
+            false => CheckpointProgress::Timely,
         }
     }
 

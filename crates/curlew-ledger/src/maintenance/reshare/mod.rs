@@ -48,6 +48,15 @@ const MAX_FINISHED_COUNT: usize = 32;
 /// A row with a lost or avoided holder has at most this many others.
 const INCOMPLETE_HOLDER_COUNT: u8 = COMMITTEE_SIZE as u8 - 1;
 
+/// The state of the running checkpoint, which decides its precedence over repairs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CheckpointProgress {
+    Idle,
+    Timely,
+    /// It can stay blocked until a write-off, and must not hold up the repair of its other rows for that long.
+    Overdue,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Resharing {
     /// The transactions below this position are erased.
@@ -308,11 +317,20 @@ impl Resharing {
 
     /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,
     /// and of starved campaigns.
-    pub(super) fn start_priority_jobs(&mut self, context: &mut Context<'_>) {
-        // Only a checkpoint has asked for a lock so far. A liar can stretch a retry to several
+    pub(super) fn start_priority_jobs(
+        &mut self,
+        context: &mut Context<'_>,
+        checkpoint: CheckpointProgress,
+    ) {
+        let checkpoint = match context.network.has_revised_rules() {
+            true => checkpoint,
+            false => CheckpointProgress::Timely,
+        };
+        // Only a checkpoint or a census has asked for a lock so far. A liar can stretch a retry to several
         // timeouts, and the checkpoint requests those of its rows that it needs.
         let is_preempted = |context: &Context<'_>, job, attempt: &Attempt| {
-            attempt.repairs_missing_seats
+            checkpoint == CheckpointProgress::Timely
+                && attempt.repairs_missing_seats
                 && attempt.task.retry.attempt_count > 0
                 && context.jobs.is_blocking(job)
         };
@@ -321,23 +339,33 @@ impl Resharing {
                 campaign.return_task(attempt.task);
             }
         }
-        self.start_campaign_jobs(context, true);
+        self.start_campaign_jobs(context, true, checkpoint == CheckpointProgress::Overdue);
     }
 
     /// Starts the campaigns that are due, and other jobs while there is room.
     pub(super) fn start_jobs(&mut self, context: &mut Context<'_>) {
         self.start_due_campaigns(context);
-        self.start_campaign_jobs(context, false);
+        self.start_campaign_jobs(context, false, false);
     }
 
-    fn start_campaign_jobs(&mut self, context: &mut Context<'_>, has_priority: bool) {
+    fn start_campaign_jobs(
+        &mut self,
+        context: &mut Context<'_>,
+        has_priority: bool,
+        is_checkpoint_overdue: bool,
+    ) {
         let (height, now_ms) = (context.now.height, context.now.confirmed_ms);
         let is_revised = context.network.has_revised_rules();
         let is_starved = |it: &Campaign| now_ms - it.last_start_ms > STARVATION_TIMEOUT_MS;
         let starved = self.campaigns.values().filter(|campaign| is_revised && is_starved(campaign));
         let max_starved_key = starved.map(|campaign| campaign.get_queue_key(context)).max();
         let get_rank = |campaign: &Campaign| match campaign.get_queue_key(context) {
-            _ if campaign.has_deadline() => 0,
+            // After a failed job, the request of an overdue checkpoint queues by its penalty. Its retry delay
+            // does not suffice to give others the lock, since a census can outlast it.
+            key if campaign.has_deadline() => {
+                let has_failed_job = key > campaign.last_start_ms;
+                if is_checkpoint_overdue && has_failed_job { key } else { 0 }
+            }
             key if is_starved(campaign) || Some(key) < max_starved_key => key,
             _ => u64::MAX,
         };
