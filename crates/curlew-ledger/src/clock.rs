@@ -2,9 +2,10 @@
 //!
 //! Validators let a proposer claim up to 250 ms more than has passed. With short blocks, Byzantine
 //! proposers can therefore make ledger time run several times too fast. A timeout that an honest
-//! auditor must meet after waiting on its own clock uses the confirmed time instead.
+//! auditor must meet after waiting on its own clock uses the confirmed time instead. That can still
+//! run too fast while honest blocks differ in length, which a [`Stopwatch`] cannot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use curlew_messages::Network;
 use serde::{Deserialize, Serialize};
@@ -42,5 +43,34 @@ impl Clock {
             time_ms: previous.time_ms + u64::from(elapsed_ms),
             confirmed_ms: previous.confirmed_ms + u64::from(elapsed_ms.min(limit_ms.unwrap_or(0))),
         }
+    }
+}
+
+/// A lower bound of the real time since its creation, whatever `f` proposers claim.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Stopwatch {
+    previous: Instant,
+    /// The sum of each proposer's claims.
+    claimed_ms: BTreeMap<u16, u64>,
+}
+
+impl Stopwatch {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { previous: now, claimed_ms: BTreeMap::new() }
+    }
+
+    /// Adds the claim of the block at `now`. It is unknown, and ignored, unless the previous block was recorded.
+    pub(crate) fn record_block(&mut self, now: Instant, proposer: u16) {
+        let previous = std::mem::replace(&mut self.previous, now);
+        if now.height == previous.height + 1 {
+            *self.claimed_ms.entry(proposer).or_default() += now.time_ms - previous.time_ms;
+        }
+    }
+
+    /// Returns the sum of the claims, without the `f` proposers that have claimed the most.
+    pub(crate) fn compute_elapsed_ms(&self, network: &Network) -> u64 {
+        let mut sums_ms = Vec::from_iter(self.claimed_ms.values().copied());
+        sums_ms.sort_unstable();
+        sums_ms.into_iter().rev().skip(network.max_faulty_firm_count()).sum()
     }
 }

@@ -19,9 +19,11 @@ impl State {
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
             .flat_map(|(unsettled, batch)| batch.list_undecided(unsettled.positions.start));
         let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
+        let latest_proposal = self.proposals.iter().max_by_key(|(_, instant)| instant.height);
         MainPath {
             network,
             now: self.now,
+            proposer: latest_proposal.map_or(0, |(&proposer, _)| proposer),
             policy: self.governance.policy().map(|(policy, _)| policy),
             rule_versions: self.governance.rule_versions(),
             next_position: self.next_position,

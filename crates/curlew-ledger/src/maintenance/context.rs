@@ -48,6 +48,8 @@ impl UnsettledBatch {
 pub(crate) struct MainPath<'a> {
     pub(crate) network: &'a Network,
     pub(crate) now: Instant,
+    /// The proposer of the block at `now`.
+    pub(crate) proposer: u16,
     pub(crate) policy: Option<PolicyId>,
     pub(crate) rule_versions: RuleVersions,
     /// The position that the next transaction gets.

@@ -107,8 +107,13 @@ impl<T> Round<T> {
 
     /// Whether every straggler is unresponsive or has timed out.
     pub(crate) fn is_closed(&self, context: &Context<'_>) -> bool {
+        self.is_closed_with(context, true)
+    }
+
+    /// Like [`Self::is_closed`], but no straggler times out unless it `may_time_out`.
+    pub(crate) fn is_closed_with(&self, context: &Context<'_>, may_time_out: bool) -> bool {
         self.list_stragglers(context).all(|auditor| context.is_unresponsive(auditor))
-            || self.is_exhausted(context)
+            || may_time_out && self.is_exhausted(context)
     }
 
     /// Whether every straggler has timed out, for a step that fails without a single post. Their

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::reshare::ReshareEvent;
-use curlew_messages::maintenance::{MaintenanceEvent, Motion};
-use curlew_sim::{Config, FeedBehaviour};
+use curlew_messages::maintenance::reshare::{ReshareEvent, ResharePost};
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, Motion, Post, PostBody};
+use curlew_sim::{Config, Fault, FeedBehaviour};
 
 use super::support::{DEALING_ROUND, Network, create_config};
 
@@ -53,6 +53,43 @@ fn fast_ledger_time_does_not_time_out_a_holder_that_waits_for_a_liar() {
         }
         _ => false,
     });
+}
+
+#[test]
+fn uneven_blocks_and_false_claims_do_not_time_out_a_holder_that_waits_for_a_liar() {
+    let mut network = start_network(FeedBehaviour::Silent);
+    let (liar, victim) = (AuditorId(5), AuditorId(6));
+    network.edit_messages(move |message| {
+        (message.sender, message.recipient, message.round) != (liar, victim, DEALING_ROUND)
+    });
+    let event_count = network.simulation.list_maintenance_events().count();
+    network.start_refresh();
+    let simulation = &mut network.simulation;
+    // One long honest block in each rotation confirms the false claims of all 3 Byzantine proposers.
+    for _ in 0..20 {
+        let end_height = (simulation.blocks().len() / 12 + 1) * 12 + 6;
+        while simulation.blocks().len() < end_height {
+            // A pending entry keeps the other blocks short.
+            let post = Post {
+                auditor: liar,
+                job: JobId(simulation.now_ms()),
+                body: PostBody::Reshare(ResharePost::Frozen),
+            };
+            simulation.add_entry(simulation.fixture().sign_entry(EntryBody::Post(post)));
+            simulation.run_for(5);
+        }
+        let stall = simulation.begin_fault(Fault::LedgerStall);
+        simulation.run_for(275);
+        simulation.end_fault(stall);
+    }
+    let participants =
+        simulation.list_maintenance_events().skip(event_count).find_map(|event| match event {
+            MaintenanceEvent::Reshare(_, ReshareEvent::Challenged { participants }) => {
+                Some(participants)
+            }
+            _ => None,
+        });
+    assert!(participants.is_some_and(|ids| ids.contains(&victim)), "{participants:?}");
 }
 
 #[test]

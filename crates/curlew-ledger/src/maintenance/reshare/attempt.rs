@@ -16,10 +16,14 @@ use super::planning::{Assignment, KnownFaults, PLAN_HAS_SEED, Planner};
 use super::seats::NewSeats;
 use super::suspects::Suspects;
 use super::task::ReshareTask;
+use crate::clock::Stopwatch;
 use crate::maintenance::Context;
 use crate::maintenance::driver::{JobHeader, JobProtocol, Transition};
 use crate::maintenance::faults::{CommitteeKind, Conflict, list_timeout_conflicts};
 use crate::maintenance::round::{ClaimBounds, MAX_LYING_FIRM_COUNT, Round, add_drift_margin};
+
+/// The time for a step's event to reach an auditor, and for its post to be ordered.
+const POST_LATENCY_MS: u64 = 500;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -53,6 +57,9 @@ pub(super) struct Attempt {
     /// The posts [`ResharePost::NoFurtherHolder`].
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     rows_without_further_holder: BTreeMap<AuditorId, PositionSet>,
+    /// Measures the current step.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    stopwatch: Stopwatch,
 }
 
 pub(super) struct Environment<'a> {
@@ -131,6 +138,11 @@ impl JobProtocol for Attempt {
         }
         // An auditor from which a liar withholds a message must still be in time.
         let (now, timeout_ms) = (context.now, self.task.get_receive_timeout());
+        // An absence counts toward an eviction, so no proposer may cause one, even on a clock that is 10% slow.
+        self.stopwatch.record_block(now, context.proposer);
+        let may_time_out = !context.network.has_revised_rules()
+            || self.stopwatch.compute_elapsed_ms(context.network)
+                >= timeout_ms * 10 / 9 + POST_LATENCY_MS;
         let timeout_ms = match context.network.has_revised_rules() {
             true => add_drift_margin(timeout_ms),
             false => timeout_ms,
@@ -159,7 +171,7 @@ impl JobProtocol for Attempt {
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Planned(Box::new(plan)), Step::Freezing(round))
             }
-            Step::Freezing(round) if round.is_closed(context) => {
+            Step::Freezing(round) if round.is_closed_with(context, may_time_out) => {
                 self.majority_ms += round.get_majority_ms(now);
                 let absent = suspects.record_absences(context, start_height, round.list_absent());
                 self.evidence.absent.extend(absent);
@@ -168,7 +180,7 @@ impl JobProtocol for Attempt {
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Challenged { participants }, Step::Storing(round))
             }
-            Step::Storing(round) if round.is_closed(context) => {
+            Step::Storing(round) if round.is_closed_with(context, may_time_out) => {
                 self.majority_ms += round.get_majority_ms(now);
                 let absent = suspects.record_absences(context, start_height, round.list_absent());
                 self.evidence.absent.extend(absent);
@@ -195,7 +207,9 @@ impl JobProtocol for Attempt {
                 let event = ReshareEvent::TagCheckStarted { positions, participants };
                 (event, Step::CheckingTags { stored, tagged, round })
             }
-            Step::CheckingTags { stored, tagged, round } if round.is_closed(context) => {
+            Step::CheckingTags { stored, tagged, round }
+                if round.is_closed_with(context, may_time_out) =>
+            {
                 let (stored, tagged) = (std::mem::take(stored), std::mem::take(tagged));
                 let results = std::mem::take(&mut round.posts);
                 let seats = NewSeats::new(context, job.id, &self.assignment, &stored);
@@ -205,7 +219,7 @@ impl JobProtocol for Attempt {
             }
             _ => return None,
         };
-        self.step = step;
+        (self.step, self.stopwatch) = (step, Stopwatch::new(now));
         Some(Transition::Step(MaintenanceEvent::Reshare(job.id, event)))
     }
 }
@@ -236,6 +250,7 @@ impl Attempt {
             share_receipts: BTreeMap::new(),
             is_checkpoint_request: campaign.has_deadline(),
             rows_without_further_holder: BTreeMap::new(),
+            stopwatch: Stopwatch::new(context.now),
         };
         (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
     }
