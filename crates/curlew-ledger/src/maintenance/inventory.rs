@@ -3,6 +3,7 @@
 //!
 //! Such a job includes a census of its range. An honest auditor that holds a row also claims it if the
 //! job selects it. No row is missed, therefore, if each position has no row or more holders than can lie.
+//! A census also exposes false claims, which would count as stranded rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -113,6 +114,29 @@ impl Inventory {
         positions
             .all(|position| usize::from(counts[(position - range.start) as usize]) > liar_count)
     }
+
+    /// Removes those of the `positions` in `range` that have no row, or whose row 4 firms hold and do not
+    /// claim. Returns whether `job` has a census and the history of `range` is known.
+    pub(super) fn remove_false_claims(
+        &self,
+        network: &Network,
+        job: JobId,
+        range: Range<u64>,
+        claims: &BTreeMap<AuditorId, PositionSet>,
+        positions: &mut Vec<u64>,
+    ) -> bool {
+        let Some(census) = self.censuses.get(&job) else { return false };
+        let unclaimed = Vec::from_iter(
+            claims.iter().filter_map(|(id, claim)| Some((*id, census.get(id)?.subtract(claim)))),
+        );
+        let sets = unclaimed.iter().map(|(id, set)| (*id, set));
+        let counts = count_firms_by_position(network, range.clone(), sets);
+        positions.retain(|position| {
+            usize::from(counts[(position - range.start) as usize]) < THRESHOLD
+                && !self.empty_positions.contains(position)
+        });
+        !self.unexamined.overlaps(&range)
+    }
 }
 
 impl Context<'_> {
@@ -123,16 +147,20 @@ impl Context<'_> {
             && count_firms(self.network, self.silent.iter().copied()) >= THRESHOLD
             && (failure_count < CENSUS_PERIOD || failure_count.is_multiple_of(CENSUS_PERIOD))
         {
-            let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
-            let unsettled =
-                RangeSet::from_iter(self.unsettled.iter().map(|it| it.positions.clone()));
-            let ordered = task.range.start..task.range.end.min(self.next_position);
-            if !ordered.is_empty() {
-                self.inventory.unexamined.extend(unsettled.gaps(&ordered));
-            }
-            self.inventory.censuses.insert(job, BTreeMap::new());
-            self.inventory.pending_events.push(MaintenanceEvent::Census(job, Box::new(start)));
+            self.start_census(job, task, losses);
         }
+    }
+
+    /// Adds a census to the new `job` on `task`.
+    pub(super) fn start_census<T>(&mut self, job: JobId, task: &RangeTask<T>, losses: &Losses) {
+        let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
+        let unsettled = RangeSet::from_iter(self.unsettled.iter().map(|it| it.positions.clone()));
+        let ordered = task.range.start..task.range.end.min(self.next_position);
+        if !ordered.is_empty() {
+            self.inventory.unexamined.extend(unsettled.gaps(&ordered));
+        }
+        self.inventory.censuses.insert(job, BTreeMap::new());
+        self.inventory.pending_events.push(MaintenanceEvent::Census(job, Box::new(start)));
     }
 }
 

@@ -193,6 +193,30 @@ fn false_claims_of_two_firms_are_no_stranded_rows() {
 }
 
 #[test]
+fn false_claims_are_no_stranded_rows_after_losses_in_several_firms() {
+    for (liar_count, lost) in [(2, &[5, 6][..]), (1, &[5, 6, 7])] {
+        let mut network = Network::start(3, 30);
+        crate::support::submit_refused_payments(&mut network.simulation);
+        let end = network.simulation.blocks().last().unwrap().certified.result.header.next_position;
+        network.simulation.set_post_filter(move |post| {
+            if let PostBody::Reshare(ResharePost::Claim(claim)) = &mut post.body
+                && post.auditor.0 < liar_count
+            {
+                *claim = (1..end).collect();
+            }
+            true
+        });
+        network.lose_auditors(&Vec::from_iter(lost.iter().copied().map(AuditorId)));
+        network.simulation.run_for(1000);
+        assert!(network.wait_for_campaigns(TIMEOUT_MS));
+        let campaigns = network.simulation.get_status().campaigns;
+        assert!(campaigns.iter().any(|campaign| campaign.moved_count > 0), "{campaigns:?}");
+        assert!(campaigns.iter().all(|campaign| campaign.stranded_count == 0), "{campaigns:?}");
+        network.assert_unchanged(7, &[]);
+    }
+}
+
+#[test]
 fn row_with_one_holder_left_is_stranded() {
     let config = Config { auditor_counts: vec![2; 8], ..create_config(4) };
     let mut network = Network::from_config(config, 1);

@@ -234,7 +234,9 @@ impl Attempt {
         start: Start,
         suspects: &Suspects,
     ) -> (Self, MaintenanceEvent) {
-        if task.retry.attempt_count > 0 && task.details.exception_count == 0 {
+        if task.details.unconfirmed_attempt_count > 0 {
+            context.start_census(job, &task, &start.selector.losses);
+        } else if task.retry.attempt_count > 0 && task.details.exception_count == 0 {
             context.add_census(job, &task, &start.selector.losses);
         }
         let planner = Planner::new(context, campaign, &start, task.details.strategy, suspects);
@@ -422,6 +424,7 @@ impl Attempt {
             moved_count: moved_count as u64,
             exception_count,
             stranded_count: *stranded_count,
+            needs_census: self.assignment.needs_census,
             planned_count: positions.len() as u64,
             remainder: self.assignment.remainder.clone(),
             ..Progress::default()

@@ -25,6 +25,10 @@ const MAX_RETRY_COUNT: usize = 1024;
 const FAILED_JOB_PENALTY_MS: u64 = 30_000;
 const MAX_PENALTY_MS: u64 = 600_000;
 const MAX_SPACING: u64 = 1000 * MAX_PIECE_LENGTH;
+/// The most censuses of a task's stranded rows. They repeat while the history of its range is unknown.
+const MAX_CENSUS_COUNT: u32 = 4;
+/// Each of them waits this much longer than the previous one.
+const CENSUS_DELAY_STEP_MS: u64 = 2000;
 
 /// The rows that a campaign moves.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,6 +57,8 @@ pub(super) struct Progress {
     pub(super) conflicting: PositionSet,
     pub(super) exception_count: u64,
     pub(super) stranded_count: u64,
+    /// Whether `stranded_count` may rest on false claims that a census can refute.
+    pub(super) needs_census: bool,
     pub(super) unverified_count: u64,
     pub(super) failed_tag_count: u64,
     /// Whether some of the moved rows have only 6 holders.
@@ -350,7 +356,11 @@ impl Campaign {
             self.has_full_jobs = true;
             self.untried.push_front(remainder);
         }
-        if task.retry.attempt_count == 0 && progress.remainder.is_some() | progress.is_complete {
+        let census_count = std::mem::take(&mut task.details.unconfirmed_attempt_count);
+        if task.retry.attempt_count == 0
+            && census_count == 0
+            && progress.remainder.is_some() | progress.is_complete
+        {
             let spacing = 1000 * task.len() / progress.planned_count.max(1);
             self.spacing = spacing.clamp(1000, MAX_SPACING);
         }
@@ -368,6 +378,17 @@ impl Campaign {
         let exception_count = if is_last_pass { progress.exception_count } else { 0 };
         status.exception_count =
             status.exception_count - task.details.exception_count + exception_count;
+        if progress.is_complete
+            && progress.needs_census
+            && is_last_pass
+            && census_count < MAX_CENSUS_COUNT
+        {
+            task.details.exception_count = 0;
+            task.details.unconfirmed_attempt_count = census_count + 1;
+            task.retry.due_ms =
+                context.now.time_ms + u64::from(census_count) * CENSUS_DELAY_STEP_MS;
+            return self.retries.push(task);
+        }
         let has_only_failed_tags = progress.failed_tag_count >= progress.exception_count.max(1);
         if progress.is_complete
             || !is_last_pass && (task.retry.failure_count > 0 || has_only_failed_tags)

@@ -18,7 +18,9 @@ use crate::maintenance::Context;
 use crate::maintenance::faults::{
     BrokenLinks, CommitteeKind, MAX_SAMPLE_COUNT, Query, Selection, sample_claimants,
 };
-use crate::maintenance::round::{ClaimBounds, count_firms, is_credible_partial_claim};
+use crate::maintenance::round::{
+    ClaimBounds, MAX_LYING_FIRM_COUNT, count_firms, is_credible_partial_claim,
+};
 use crate::result_budget::limit_partial_claims;
 
 /// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
@@ -50,6 +52,9 @@ pub(super) struct Assignment {
     /// The result of [`get_abort_limit`].
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) abort_limit: Option<u32>,
+    /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) needs_census: bool,
 }
 
 /// What is fixed at the start of a job.
@@ -156,7 +161,7 @@ impl Planner {
             .extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
         .map(|(id, _)| id)
         .collect();
-        let mut assignment = self.count_claims(context, task, &claims, faults);
+        let mut assignment = self.count_claims(context, job, task, &claims, faults);
         let (range, liar_count) = (task.range.clone(), faults.bounds.liar_count);
         assignment.may_miss_rows &=
             !context.inventory.has_honest_holders(network, job, range, &claims, liar_count);
@@ -245,6 +250,7 @@ impl Planner {
     fn count_claims(
         &self,
         context: &Context<'_>,
+        job: JobId,
         task: &mut ReshareTask,
         claims: &Claims,
         KnownFaults { corrupt, bounds, .. }: KnownFaults<'_>,
@@ -273,7 +279,8 @@ impl Planner {
                         .is_none_or(|sets| sets.iter_mut().any(|contains| contains(position)))
         };
         let (mut positions, mut assignment) = (Vec::new(), Assignment::default());
-        for (position, count) in range.zip(counts.into_iter().map(usize::from)) {
+        let mut stranded = Vec::new();
+        for (position, count) in range.zip(counts.iter().copied().map(usize::from)) {
             match count {
                 0 => {}
                 // The claims are cheap, so the range can be far longer than a job is able to move.
@@ -285,19 +292,32 @@ impl Planner {
                 _ if count + absent_firm_count >= THRESHOLD && must_move(position) => {
                     assignment.uncertain_count += 1
                 }
-                _ => {
-                    assignment.stranded_count +=
-                        u64::from(is_credible_partial_claim(count, missing_firm_count));
+                _ if is_credible_partial_claim(count, missing_firm_count) => {
+                    stranded.push(position)
                 }
+                _ => {}
             }
         }
         // Only a leaver's own word keeps it from retiring, or any liar could.
         if !self.selector.avoided.is_empty() {
             let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
             let held = held.flat_map(|set| set.iter_range(task.range.clone()));
-            assignment.stranded_count =
-                held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
+            stranded = held.filter(|position| positions.binary_search(position).is_err()).collect();
         }
+        if network.has_revised_rules() && !stranded.is_empty() {
+            let is_confirmed = context.inventory.remove_false_claims(
+                network,
+                job,
+                task.range.clone(),
+                claims,
+                &mut stranded,
+            );
+            let is_doubtful = |position: &u64| {
+                usize::from(counts[(position - task.range.start) as usize]) <= MAX_LYING_FIRM_COUNT
+            };
+            assignment.needs_census = !is_confirmed && stranded.iter().any(is_doubtful);
+        }
+        assignment.stranded_count = stranded.len() as u64;
         Assignment {
             may_miss_rows: match network.has_revised_rules() {
                 true => {

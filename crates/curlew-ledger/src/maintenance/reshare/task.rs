@@ -109,6 +109,9 @@ pub(super) struct ReshareDetails {
     /// from its tag check.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) abort_count: u32,
+    /// The consecutive attempts that were complete, except that their stranded rows needed a census.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) unconfirmed_attempt_count: u32,
 }
 
 impl ReshareDetails {
@@ -134,7 +137,13 @@ impl ReshareDetails {
 
 impl TaskDetails for ReshareDetails {
     fn split_off(&mut self, _: u64) -> Self {
-        Self { exception_count: 0, failed_tag_count: 0, abort_count: 0, ..self.clone() }
+        Self {
+            exception_count: 0,
+            failed_tag_count: 0,
+            abort_count: 0,
+            unconfirmed_attempt_count: 0,
+            ..self.clone()
+        }
     }
 }
 
