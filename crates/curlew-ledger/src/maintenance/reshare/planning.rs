@@ -28,6 +28,9 @@ use crate::result_budget::limit_partial_claims;
 const MAX_EXCLUDED_FIRM_COUNT: usize = 3;
 /// So many failed attempts include one with the longest receive timeout.
 const MIN_ABORT_LIMIT: u32 = 3;
+/// The most rows of a plan in which one auditor has a seat. A post lists each in at most two of its three sets, and
+/// then fits in an entry.
+const MAX_SEAT_COUNT: u64 = 140_000;
 pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
 
 pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
@@ -99,6 +102,20 @@ fn get_abort_limit(context: &Context<'_>, claims: &Claims) -> Option<u32> {
         .then_some(MIN_ABORT_LIMIT + replacement_count as u32)
 }
 
+/// Returns the number of consecutive positions in which none of `receivers` can expect more than
+/// [`MAX_SEAT_COUNT`] seats. A firm's seats spread over its receivers in a range, but not always in the claimed
+/// rows: a repair can select exactly those of one receiver.
+fn compute_max_range_length(context: &Context<'_>, receivers: &BTreeSet<AuditorId>) -> u64 {
+    let mut receiver_counts = BTreeMap::<_, u64>::new();
+    for &receiver in receivers {
+        *receiver_counts.entry(context.network.get_firm(receiver)).or_default() += 1;
+    }
+    match receiver_counts.into_values().min() {
+        Some(count) if context.network.has_revised_rules() => count * MAX_SEAT_COUNT,
+        _ => u64::MAX,
+    }
+}
+
 impl Planner {
     pub(super) fn new(
         context: &Context<'_>,
@@ -161,7 +178,8 @@ impl Planner {
             .extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
         .map(|(id, _)| id)
         .collect();
-        let mut assignment = self.count_claims(context, job, task, &claims, faults);
+        let mut assignment =
+            self.count_claims(context, job, task, &claims, receivers.as_ref(), faults);
         let (range, liar_count) = (task.range.clone(), faults.bounds.liar_count);
         assignment.may_miss_rows &=
             !context.inventory.has_honest_holders(network, job, range, &claims, liar_count);
@@ -253,6 +271,7 @@ impl Planner {
         job: JobId,
         task: &mut ReshareTask,
         claims: &Claims,
+        receivers: Option<&BTreeSet<AuditorId>>,
         KnownFaults { corrupt, bounds, .. }: KnownFaults<'_>,
     ) -> Assignment {
         let (network, range) = (context.network, task.range.clone());
@@ -278,13 +297,20 @@ impl Planner {
                     && (leavers_rows.as_mut())
                         .is_none_or(|sets| sets.iter_mut().any(|contains| contains(position)))
         };
+        let max_range_length =
+            receivers.map_or(u64::MAX, |receivers| compute_max_range_length(context, receivers));
+        let seat_limit_start = range.start.saturating_add(max_range_length);
+        let is_full = |row_count: usize, position: u64| {
+            row_count == self.max_row_count
+                || row_count as u64 >= MAX_SEAT_COUNT && position >= seat_limit_start
+        };
         let (mut positions, mut assignment) = (Vec::new(), Assignment::default());
         let mut stranded = Vec::new();
         for (position, count) in range.zip(counts.iter().copied().map(usize::from)) {
             match count {
                 0 => {}
                 // The claims are cheap, so the range can be far longer than a job is able to move.
-                THRESHOLD.. if positions.len() == self.max_row_count => {
+                THRESHOLD.. if is_full(positions.len(), position) => {
                     assignment.remainder = task.split_off(position);
                     break;
                 }
@@ -377,3 +403,6 @@ impl Planner {
         Some(selection.list_auditors())
     }
 }
+
+#[cfg(test)]
+mod tests;
