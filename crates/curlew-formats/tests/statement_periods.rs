@@ -272,3 +272,16 @@ fn period_may_end_at_hour_24() {
     let day = format_statement(&format_period("08T00:00", "08T24:00"), "OPBD", 7, &[]);
     assert_eq!(format_days(&read_statements(&[day]).unwrap()), ["08 500 530"]);
 }
+
+#[test]
+fn statement_of_a_night_cycle_keeps_the_date_of_its_balances() {
+    let entry = format_entry(4, 30).replace(
+        "<Dt>2027-03-04</Dt></BookgDt>",
+        "<DtTm>2027-03-04T22:00:00</DtTm></BookgDt><ValDt><Dt>2027-03-05</Dt></ValDt>",
+    );
+    for end in ["04T23:59", "05T00:00"] {
+        let balances = format_balance("OPBD", 5, 500) + &format_balance("CLBD", 5, 530);
+        let file = read_statements(&[format_period("04T19:30", end) + &balances + &entry]);
+        assert_eq!(format_days(&file.unwrap()), ["05 500 530"], "{end}");
+    }
+}

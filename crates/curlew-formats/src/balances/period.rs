@@ -149,14 +149,17 @@ fn find_last_date(
 ) -> SettlementDate {
     let previous_date = SettlementDate(closing_date.0.saturating_sub(1));
     let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"].map(|path| find_time(statement, path));
-    let Some((_, end)) = start.zip(end).filter(|(start, end)| start < end) else {
+    let Some((start, end)) = start.zip(end).filter(|(start, end)| start < end) else {
         return closing_date;
     };
     let expected_end_date = if end.time() == Time::MIN { closing_date } else { previous_date };
     let has_ended = find_date(statement, &["FrToDt/ToDtTm"]) == Some(expected_end_date);
+    let may_be_night_cycle = entries.amounts_by_cycle_date.contains_key(&Some(closing_date))
+        && end.duration_since(start) < SignedDuration::from_hours(12);
     // Some banks write the last day of a period with the time 00:00, so the period alone is no proof.
     let is_confirmed = match entries.last_booking_date {
-        Some(date) if date >= previous_date => date == previous_date,
+        Some(date) if date > previous_date => false,
+        Some(date) if date == previous_date && !may_be_night_cycle => true,
         _ => find_time(closing, "Dt/DtTm").is_some_and(|time| time.hour() < FIRST_MIDNIGHT_HOUR),
     };
     if has_ended && is_confirmed { previous_date } else { closing_date }
