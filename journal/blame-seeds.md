@@ -1,8 +1,9 @@
-# Two seeds that fail `JustifiedBlame` (open)
+# Seeds that failed `JustifiedBlame`
 
-A model's sweep found them at `2dbe1341`. Both have changed their meaning since, and neither has a fix or a test.
+A model's sweeps found them. Each has changed its run since.
 
-| seed | finding |
-| --- | --- |
-| 80266 | A checkpoint's repair excludes the whole firm of a suspect that has crashed, as documented. The simulator flags that firm's other auditor, which had no fault, so its check is too strict. |
-| 80234 with `--pruning` | With two withholding auditors, an honest one waited its 8 s for a dealing, posted 0.2 s after the step had closed, and was evicted. The step closed after 8.1 s of virtual time, although it should allow 12 s of confirmed time. The reason was not established. |
+| seed | commit | finding |
+| --- | --- | --- |
+| 80234 with `--pruning` | 2dbe1341 | Fixed: [a step ended early](bug-step-ends-early.md). |
+| 80266 | 2dbe1341 | A checkpoint's repair excludes the whole firm of a suspect that has crashed, as documented. The simulator flags that firm's other auditor, which had no fault, so its check is too strict. |
+| 6411 | 76d13e92 | With 3 Byzantine ledger nodes, an honest auditor posted nothing for 7 s after a ledger stall, missed two claims, and was evicted. Its feed of blocks probably lagged. The cause is not established, and it has no fix or test. |

@@ -49,4 +49,4 @@ that job times out and repeats, and no node stops. `step_that_exceeds_the_result
 | the disputes of a resharing | They grew with the square of the auditors. The author now sends at most 4,096. |
 | the stored rows and tag results | The only auditor of a firm could get most rows of a job that was sized for 1,000 auditors. A job now has at most 90,000 rows for each auditor of the smallest firm. |
 
-The last bound assumes that a firm's seats spread over its auditors. With hundreds of auditors, and nearly all of one firm down, a post that lists most rows twice can still be too long. That was not run.
+The last bound assumes that a firm's seats spread over its auditors. They do not for the last running auditor of a firm, or for one whose own rows are repaired. The plan therefore also ends before one receiver can expect over 140,000 seats, and defers the rest. The two `post_of_*_fits_in_an_entry` tests show that; no job of that size was run.

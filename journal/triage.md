@@ -150,7 +150,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | review e | A result's size, and the lists of annotations and records, were checked only after finalization. | fixed | [result size](bug-result-size.md) |
 | review e | One step of a job has no check of its result's size. | fixed | [result size](bug-result-size.md#steps-and-posts) |
 | review e | A request for an endorsement can exceed its decoder's limit. | outside | The original votes then stay in the segment. |
-| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | **open** | Every post is traced and two got a bound. One case remains, by calculation only; [result size](bug-result-size.md#steps-and-posts) |
+| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | fixed | [result size](bug-result-size.md#steps-and-posts) |
 | review e | A command logs no failed send or undecodable reply. | outside | It repeats the request, so only the diagnosis suffers. |
 | review panic | A placement has receivers in fewer than 7 firms. | refuted | From reading: a job ends when the roster changes ([result size](bug-result-size.md)). |
 | review panic | The roster refuses a block's combined changes. | refuted | From reading: they are validated together ([result size](bug-result-size.md)). |

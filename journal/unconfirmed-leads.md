@@ -7,9 +7,11 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
-| jobs | With two withholders, a step closed early and an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
-| jobs | A checkpoint compares exposures before it has verified the totals, and opens them afterwards. No second reader has checked that for privacy. | its author |
-| jobs | Losses that stay on record for stranded rows make partial claims credible, so liars may inflate a campaign's `stranded_count`. With 4 of 7 auditors down, censuses are slow. | reading; one run |
+| jobs | After a ledger stall with 3 Byzantine ledger nodes, an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
+| jobs | With 4 of 7 auditors down, censuses are slow. | one run |
+| jobs | A daily verdict took over 75 s when a declared loss overlapped outages of 3 firms, and 64 s when 10 rows moved only after a partitioned firm had returned. | one run each, at a load average above 150 |
+| replicas | With 1 of 3 processes down in a ledger stall, the repetition of an array with final verdicts got 503 after 10 s, while its lookup succeeded. | a model tester |
+| replicas | Not all processes were ready 50 s after a change from 1 to 3. | 1 of 2 runs, without logs; perhaps a port conflict |
 | jobs | A campaign counted 190 stranded rows, although 83 were lost. | one run with 6 overlapping corruptions |
 | jobs | After two auditors restart together, `job_faults` advises repairing their link for about 90 s. | one run |
 | jobs | With 3 corrupt auditors and one with wrong shares, 8 rows did not move in 130 s. That fits the documented case of 4 holders with a liar. | one run |

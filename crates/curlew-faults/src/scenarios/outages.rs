@@ -242,7 +242,8 @@ async fn accept_while_paused(
         payments.iter().filter_map(|payment| payment.state.get_position()).collect()
     };
     wait_until(async || list_positions().pop_first().context("no payment is accepted")).await?;
-    sleep(STEP_DURATION).await;
+    // An acceptance without a verdict is reported about one step later than one with a verdict.
+    sleep(2 * STEP_DURATION).await;
     Ok((burst.clone(), list_positions(), resume_ms))
 }
 
