@@ -49,4 +49,11 @@ that job times out and repeats, and no node stops. `step_that_exceeds_the_result
 | the disputes of a resharing | They grew with the square of the auditors. The author now sends at most 4,096. |
 | the stored rows and tag results | The only auditor of a firm could get most rows of a job that was sized for 1,000 auditors. A job now has at most 90,000 rows for each auditor of the smallest firm. |
 
-The last bound assumes that a firm's seats spread over its auditors. They do not for the last running auditor of a firm, or for one whose own rows are repaired. The plan therefore also ends before one receiver can expect over 140,000 seats, and defers the rest. The two `post_of_*_fits_in_an_entry` tests show that; no job of that size was run.
+The last bound assumed that a job's seats spread over a firm's auditors. They do not if most of those are down, or if a repair selects the rows of one auditor, which the fixed
+placement gives back to it. In the planner's tests such posts had sets of 393,236 and 376,316 bytes.
+
+A plan now ends once it has 140,000 rows and also spans 140,000 positions for each receiver of the firm that has the fewest. An auditor then has at most 140,000 seats, in the second
+case on average, with a standard deviation under 400. A limit on the rows alone would have made the jobs of 1,000 auditors 10 times smaller.
+
+`post_of_the_last_running_auditor_of_a_firm_fits_in_an_entry` and `post_of_an_auditor_that_gets_all_its_seats_back_fits_in_an_entry` fail without the limit. It was not run on
+processes. Networks of up to 63 auditors never reach it; larger ones get smaller jobs while a firm has fewer than 12 receivers.

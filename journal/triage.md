@@ -17,7 +17,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | D2 | A re-audit certificate of a small network had too few signers. | fixed | [failing job seeds](bug-failing-job-seeds.md) |
 | D3, M8, A6 | A served verdict became `unknown`, and then written off. | fixed | [served verdict not final](bug-served-verdict-not-final.md) |
 | D3 | Replicas list it as `unknown` while no node with its votes is reachable. | **open** | Known issue. |
-| D4, M5, A23 | Successive partitions at 20,000 payments a second delayed verdicts by 38 s. | **open** | One cause is fixed ([tcp backoff after partition](bug-tcp-backoff-after-partition.md)). The run was not reproduced. |
+| D4, M5, A23 | Successive partitions at 20,000 payments a second delayed verdicts by 38 s. | **open** | One cause is fixed ([tcp backoff after partition](bug-tcp-backoff-after-partition.md)). At 76d13e9, with 1,000 a second on 8 shared cores, the slowest verdict took 8.0 s, and 4.2 s in a rotation of 8 partitions. Two runs at 20,000 decide nothing: the busy machine gave at most 2,510 verdicts a second before any partition. |
 | D5 | Lost totals stopped every day close. | fixed | [lost totals](bug-lost-totals.md) |
 | D6 | A partition led to the write-off of an intact payment. | fixed | [partition write off](bug-partition-write-off.md) |
 | D7, A17 | An advice was accepted twice after both advice logs were reverted. | fixed | [reverted advice log](bug-reverted-advice-log.md), which lists its limits. |
@@ -79,7 +79,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | D53 | One lying ledger node misstated `status`. | fixed | [false ledger status](bug-false-ledger-status.md) |
 | D54, A30 | An auditor that keeps reporting corruption slows a refresh. | outside | A refresh has no promised duration. |
 | D55, M38 to M41, A7, A20, A27, A36 | Fault tests and checkers were relaxed. | fixed | [weakened tests](bug-weakened-tests.md) |
-| M15 | On a machine short of CPU, a breach took over 60 s. | **open** | Not run again. |
+| M15 | On a machine short of CPU, a breach took over 60 s. | **open** | It still does. `daily/wrong-shares` ran twice at 4fb7ec4, with 60 auditors and 200 payments a second on 8 shared cores. At a load average of 90 to 133 the breaches showed after 44 s. At 309 to 452, when a median verdict took 4.8 s, none showed in 60 s. |
 | M18 | A step to 400,000 payments a second congests the network for 80 s. | outside | That is 20 times the peak. |
 | M19 | The ledger stops for up to 7 s when a node resumes while `f` others are killed. | outside | It resumes well within the 60 s. The cause is still a guess. |
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |
@@ -89,7 +89,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | M30 | A member that abandons draws keeps listings up to 3 s behind. | outside | Within the 60 s. |
 | M32, A29 | Restarts, or over a third of the members, get honest auditors suspended. | outside | They return by themselves, as promised. |
 | M33 | A slow ledger node delayed a takeover. | fixed | [slow record source](bug-slow-record-source.md) |
-| M33, A28 | A takeover took 3.1 s on a loaded machine. | **open** | Not run again. |
+| M33, A28 | A takeover took 3.1 s on a loaded machine. | **open** | `gateway-failover` at 4fb7ec4, with 10 firms and 1,500 payments a second on 8 shared cores, had no violation or refusal in 342,419 payments. The slowest verdicts of 5 faults took 0.5 to 2.1 s. Two cuts had 17.5 and 6.3 s as the load average rose to 350, but the phases before them had 14.2 and 9.5 s without a fault. |
 | M34 | Followers took the height of a replaying ledger node for the latest. | fixed | [stale operator view](bug-stale-operator-view.md) |
 | M35 | After a power cut, one client got no response for 15 s. | **open** | Not run again; it needs virtual machines. |
 | M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | **open** | Not run again; it needs that emulator. |
@@ -105,8 +105,8 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | A30 | Links of 500 ms time out every first tag check. | outside | The second check moves the row, and no time is promised for a repair; [confirmed remainders](confirmed-remainders.md) |
 | A31 | A forged block result was decoded before its signature check. | fixed | [forged results memory](bug-forged-results-memory.md). One result still takes about 170 MB. |
 | A33 | A refused batch and its unchanged retry have one public digest. | outside | That shows no amount or party. |
-| A34 | At 190,000 payments a second, an early build had 2,048 "missing or wrong" results. | **open** | Seen once, and not run again. |
-| A35 | With a killed ledger node, 1 of 12 benchmarks of an early build had 2.7 blocks a second. | **open** | Not run again. |
+| A34 | At 190,000 payments a second, an early build had 2,048 "missing or wrong" results. | **open** | That rate was not run again. Two overloaded runs of 76d13e9 with partitions audited 702,284 payments, with no wrong or unlisted verdict. `bench` counted the other 1,054,275 as missing at its timeout, all but 7,118 of them not yet accepted. That fits the assumed cause, and does not prove it. |
+| A35 | With a killed ledger node, 1 of 12 benchmarks of an early build had 2.7 blocks a second. | **open** | Not reproduced in 12 runs at 4fb7ec4 on 8 shared cores: 34.1 to 34.9 blocks a second, and no entry over 273 ms. They used tmpfs, so the suspected cause, a busy disk, is untested. |
 | lead | Power losses made an advice log fail closed. | fixed | [reverted advice log](bug-reverted-advice-log.md). The power losses were not repeated. |
 | lead | Two quick starts, or a resumed memory snapshot, may hide an auditor's old disk. | fixed | From reading: the auditor now compares its store with the ledger's digests after every start and job ([unnoticed lost shares](bug-unnoticed-lost-shares.md)). |
 | lead | A replica's repeated round, or a resumed payment, restarted a refused payment. | fixed | [refused payment accepted later](bug-refused-payment-accepted-later.md) |
@@ -150,7 +150,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | review e | A result's size, and the lists of annotations and records, were checked only after finalization. | fixed | [result size](bug-result-size.md) |
 | review e | One step of a job has no check of its result's size. | fixed | [result size](bug-result-size.md#steps-and-posts) |
 | review e | A request for an endorsement can exceed its decoder's limit. | outside | The original votes then stay in the segment. |
-| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | fixed | [result size](bug-result-size.md#steps-and-posts) |
+| review e | A frame of over 257 KiB to a ledger node is sent and not delivered. | fixed | Every post is traced, and the two unbounded ones got a bound; [result size](bug-result-size.md#steps-and-posts) |
 | review e | A command logs no failed send or undecodable reply. | outside | It repeats the request, so only the diagnosis suffers. |
 | review panic | A placement has receivers in fewer than 7 firms. | refuted | From reading: a job ends when the roster changes ([result size](bug-result-size.md)). |
 | review panic | The roster refuses a block's combined changes. | refuted | From reading: they are validated together ([result size](bug-result-size.md)). |
