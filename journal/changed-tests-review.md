@@ -52,7 +52,7 @@ Another model, which wrote none of them, read those four edits and every change 
 
 ## Changes after 8138182a
 
-A third model, which wrote none of them, read every change of an existing test, helper or simulator check up to 8825061a, and three earlier ones. It also read the unchanged tests whose
+A third model, which wrote none of them, read every change of an existing test, helper or simulator check up to efdb3005, and three earlier ones. It also read the unchanged tests whose
 timing the member drain and the later report of `accepted` alter. It ran none.
 
 | test | was the old check wrong? | judgement |
@@ -74,3 +74,5 @@ timing the member drain and the later report of `accepted` alter. It ran none.
 | `refusal_for_too_few_auditors_...`, `unknown_debit_mark_...`, `certificates_and_shares_outlive_a_firm`, `ledger_refuses_a_reused_name_...`, `owner_repeats_the_rotation_...` | No. | Each gains cases. |
 
 The other changes only removed `should_panic`, shared a helper, or followed a new field or variant.
+
+Commit 6f36337c **restores** the first three rows as they describe. By the same reading, it only adds checks and cases.
