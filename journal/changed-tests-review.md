@@ -52,7 +52,7 @@ Another model, which wrote none of them, read those four edits and every change 
 
 ## Changes after 8138182a
 
-A third model, which wrote none of them, read every change of an existing test, helper or simulator check up to efdb3005, and three earlier ones. It also read the unchanged tests whose
+A third model, which wrote none of them, read every change of an existing test, helper or simulator check up to 8d3fddd8, and three earlier ones. It also read the unchanged tests whose
 timing the member drain and the later report of `accepted` alter. It ran none.
 
 | test | was the old check wrong? | judgement |
@@ -76,3 +76,5 @@ timing the member drain and the later report of `accepted` alter. It ran none.
 The other changes only removed `should_panic`, shared a helper, or followed a new field or variant.
 
 Commit 6f36337c **restores** the first three rows as they describe. By the same reading, it only adds checks and cases.
+
+Commit 4f28952e restores the check of `few-holders` by doubling its wait. That scenario was not run since.

@@ -114,3 +114,14 @@ The same method, on another machine with 32 cores. Every run gave all 800,000 ve
 | verdict p50, ms | 112.4, 78.1, 77.6 | 108.6, 104.6, 104.8 |
 | verdict p99, ms | 664.6, 131.6, 119.0 | 341.5, 212.6, 211.2 |
 | CPU per payment, µs | 1,016, 851, 855 | 968, 955, 958 |
+
+## At 8d3fddd8
+
+The same method, on another machine with 32 cores. Every run gave all 800,000 verdicts, and none was wrong. In both commits the p50 of acceptance was within 0.1 ms of that of the verdict.
+
+| 3 alternating runs | 1e45bee | 8d3fddd8 |
+| --- | --- | --- |
+| verdict p50, ms | 85.1, 79.5, 79.8 | 104.8, 107.3, 110.3 |
+| verdict p99, ms | 285.2, 140.0, 138.0 | 194.2, 197.6, 286.5 |
+| CPU per payment, µs | 916, 863, 866 | 930, 945, 963 |
+| vCPU wait, s | 28.8, 3.6, 4.0 | 3.5, 5.1, 11.3 |

@@ -1,0 +1,15 @@
+# Checks of commit 4f28952e
+
+They ran at the same time on one machine, with a test build, at load averages of up to 234.
+
+| check | result |
+| --- | --- |
+| the testers' scripts, with [their changed set-ups](tester-scripts.md) | 92 of 94 runs passed. Both runs with partitions at 20,000 payments a second failed; the overload leaves that undecided. |
+| a model tester's check of recorded requests against the promises | Both its standard and its large mode exited with 1. In the large one, a gateway and a ledger node exited unexpectedly. |
+| 500 seeds in each mode of the simulator | 120449 with `--replicas` fails `ConsistentVotes`: three refused positions have an honest vote. 120252 with `--pruning` fails `JustifiedBlame`: three rows with 5 holders moved as unverified. |
+
+The promise check decides nothing about privacy, liars, input files, write-offs, retention, clocks, upgrades or the web page.
+
+A model tester of the last screening fix found that a plain list's `Abdul Karim Al Plover` misses `Al Plover, Abdul`, and `Ivo Karl West` misses `Ivo West`.
+By its reading, `attach_particles` joins the given name to the middle name, and `may_be_person` allows a generic family name only before a comma. No fix was tried.
+It also left a lead: a re-audit of a payment of release 0.2.0 to an exempted name of 11 capitals may fail despite the exemption.
