@@ -132,3 +132,10 @@ fn seeds_with_pruning_keep_every_invariant() {
         assert_eq!(curlew_sim::run_pruned_seed(seed).violations, [], "seed {seed}");
     }
 }
+
+/// The cause is unknown, so a change of this seed's run is no fix. See journal/final-checks.md.
+#[test]
+#[should_panic(expected = "ConsistentVotes")]
+fn known_issue_position_with_an_honest_vote_is_not_refused() {
+    assert_eq!(run_replicated_seed(120449).violations, []);
+}

@@ -458,3 +458,10 @@ fn name_with_a_digit_may_have_a_comma_before_its_legal_form() {
         assert_error(read_list(line), "unrecognized list");
     }
 }
+
+#[test]
+#[should_panic(expected = "the short name has no entry")]
+fn known_issue_person_with_a_generic_family_name_matches_without_the_middle_name() {
+    let list = read_list("Ivo Karl West").unwrap();
+    assert!(list.find_entry("Ivo West").is_some(), "the short name has no entry");
+}
