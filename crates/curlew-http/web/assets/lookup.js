@@ -132,13 +132,12 @@ async function describeCertificate(position) {
 }
 
 /**
- * Fetches only on request: interest in another member's transaction suggests to the ledger node
- * that this member is its receiver.
+ * Fetches only on request, because ledger nodes see the request for the payment's anonymity set.
  * @param {number} position
  */
 function createCertificateRequest(position) {
   const note = createNote(
-    "Fetching the certificate shows one audit firm your interest in this position. The advice of a payment that you received already has it.",
+    "Audit firms see that you fetch a group of certificates that includes this one. The advice of a payment that you received already has it.",
   );
   const button = createElement("button", {}, "Fetch certificate");
   const container = createElement("div", { tabindex: -1 }, note, button);
