@@ -7,7 +7,14 @@ import { after, afterEach, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Cluster, launchBrowser } from "./cluster.js";
-import { TIMEOUT_MS, assertAccessible, getFigure, submitLookup, waitForText } from "./page.js";
+import {
+  TIMEOUT_MS,
+  assertAccessible,
+  getFigure,
+  measurePlotHeight,
+  submitLookup,
+  waitForText,
+} from "./page.js";
 
 /** @import { BrowserContextOptions, Locator, Page } from "playwright-core" */
 
@@ -76,11 +83,7 @@ async function assertNoHorizontalOverflow(locator) {
 async function assertIdlePlot(page) {
   await waitForText(page.getByRole("status"), "Healthy");
   await waitForText(getFigure(page, "Verdicts per second"), /last ([2-9]|10) s/);
-  const line = page.locator("#throughput .line.primary");
-  const height = await line.evaluate(
-    (path) => /** @type {SVGPathElement} */ (path).getBBox().height,
-  );
-  assert.equal(height, 0);
+  assert.equal(await measurePlotHeight(page, "throughput"), 0);
 }
 
 before(async () => {

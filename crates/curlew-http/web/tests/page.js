@@ -19,6 +19,18 @@ export function getFigure(page, label) {
   return page.locator("#figures > div", { has: page.getByText(label, { exact: true }) });
 }
 
+/**
+ * Returns the height of the first line of the plot `id`. Each refresh replaces the line's element,
+ * and a removed one has the height 0, so one call in the browser both selects and measures it.
+ * @param {Page} page @param {string} id
+ */
+export function measurePlotHeight(page, id) {
+  return page.locator(`#${id}`).evaluate((plot) => {
+    const line = /** @type {SVGPathElement} */ (plot.querySelector(".line.primary"));
+    return line.getBBox().height;
+  });
+}
+
 /** @param {Page} page @param {"Position" | "Payment ID"} kind @param {string} text */
 export async function submitLookup(page, kind, text) {
   await page.keyboard.press("Escape");

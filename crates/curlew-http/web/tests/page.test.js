@@ -5,7 +5,16 @@ import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 
 import { Cluster, launchBrowser, runCurlew } from "./cluster.js";
-import { TIMEOUT_MS, assertAccessible, getFigure, submitLookup, waitForText } from "./page.js";
+import {
+  TIMEOUT_MS,
+  assertAccessible,
+  getFigure,
+  measurePlotHeight,
+  submitLookup,
+  waitForText,
+} from "./page.js";
+
+/** @import { Overview } from "../assets/api.js" */
 
 const MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>";
 
@@ -29,6 +38,8 @@ page.on("console", (message) => {
 page.on("request", (request) => requestedHosts.add(new URL(request.url()).hostname));
 
 let hasFailed = false;
+/** The payments of examples/payments.csv and of the load. */
+let paymentCount = 9;
 
 /**
  * Registers a test that is skipped after a failure, where it would only wait for its timeout.
@@ -64,6 +75,15 @@ async function waitForListedTotals() {
     .allTextContents();
   assert.deepEqual(cells, [listing.length - failureCount, failureCount].map(String));
   return listing.length;
+}
+
+/** Counts the different median latencies of an overview that the page has rendered. */
+async function countDistinctMedians() {
+  /** @type {Overview} */
+  const { activity } = await (await page.waitForResponse(/v1\/overview/)).json();
+  // The page renders each overview before it requests the next one.
+  await page.waitForRequest(/v1\/overview/);
+  return new Set(activity.intervals.flatMap((interval) => interval.p50_ms ?? [])).size;
 }
 
 before(async () => {
@@ -124,15 +144,18 @@ testStep("violation shows under its rule and opens its transaction", async () =>
 });
 
 testStep("plots fill under load, and totals equal the listing", async () => {
-  await cluster.runCommand("bench", "--rate", "100", "--duration", "3");
-  assert.equal(await waitForListedTotals(), 309);
-  await page.locator("#throughput svg").focus();
-  await waitForText(page.locator("#throughput .legend"), "Verdicts 0");
+  // The latency plot is rightly flat while all measured medians are equal.
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  do {
+    assert.ok(Date.now() < deadlineMs, "the gateway measures no two different median latencies");
+    await cluster.runCommand("bench", "--rate", "100", "--duration", "3");
+    paymentCount += 300;
+    assert.equal(await waitForListedTotals(), paymentCount);
+    await page.locator("#throughput svg").focus();
+    await waitForText(page.locator("#throughput .legend"), "Verdicts 0");
+  } while ((await countDistinctMedians()) < 2);
   for (const id of ["throughput", "latency"]) {
-    const height = await page
-      .locator(`#${id} .line.primary`)
-      .evaluate((path) => /** @type {SVGPathElement} */ (path).getBBox().height);
-    assert.ok(height > 0, `the ${id} plot is flat`);
+    assert.ok((await measurePlotHeight(page, id)) > 0, `the ${id} plot is flat`);
   }
   // Stepping back through the intervals reaches one with verdicts.
   const legend = page.locator("#throughput .legend");
@@ -196,7 +219,7 @@ testStep("page outlives a restart of its gateway, whose totals persist", async (
   await waitForText(banner, /does not respond.*figures below are from/);
   await cluster.runCommand("cluster", "start", "m01");
   await waitForText(banner, "Degraded");
-  assert.equal(await waitForListedTotals(), 310);
+  assert.equal(await waitForListedTotals(), paymentCount + 1);
 });
 
 testStep("replacement shows its campaign and the new auditor", async () => {
