@@ -10,7 +10,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | jobs | After a ledger stall with 3 Byzantine ledger nodes, an honest auditor was evicted; [blame seeds](blame-seeds.md). | one seed of the simulator |
 | jobs | With 4 of 7 auditors down, censuses are slow. | one run |
 | jobs | A daily verdict took over 75 s when a declared loss overlapped outages of 3 firms, and 64 s when 10 rows moved only after a partitioned firm had returned. | one run each, at a load average above 150 |
-| replicas | With 1 of 3 processes down in a ledger stall, the repetition of an array with final verdicts got 503 after 10 s, while its lookup succeeded. | a model tester |
 | replicas | Not all processes were ready 50 s after a change from 1 to 3. | 1 of 2 runs, without logs; perhaps a port conflict |
 | jobs | A campaign counted 190 stranded rows, although 83 were lost. | one run with 6 overlapping corruptions |
 | jobs | After two auditors restart together, `job_faults` advises repairing their link for about 90 s. | one run |

@@ -309,13 +309,14 @@ impl Gateway {
 
     /// Answers `payments` while no new one is admitted, for `reason`. An acceptance is final, so its
     /// repetition needs neither the ledger nor the payment's shard.
-    fn check_repetitions(
+    pub(crate) fn check_repetitions(
         &self,
         payments: &[TaggedPayment],
         reason: &'static str,
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
-        let mut checked = Vec::new();
+        let (mut checked, mut first_tags) = (Vec::new(), HashMap::new());
         for (index, payment) in payments.iter().enumerate() {
+            let first_tag = *first_tags.entry(payment.id_tag).or_insert(payment.content_tag);
             // A later revision can replace an accepted statement.
             let is_final = |attempt: &Attempt| {
                 payment.payment.kind == TransactionKind::Payment
@@ -324,7 +325,10 @@ impl Gateway {
             };
             match self.find_attempt(payment)?.filter(is_final) {
                 None => return Ok(Err(Rejection::NotReady(reason))),
-                Some(other) if other.content_tag != payment.content_tag => {
+                Some(other)
+                    if other.content_tag != payment.content_tag
+                        || !payment.matches_content_tag(first_tag) =>
+                {
                     return Ok(Err(Rejection::Conflict(index)));
                 }
                 Some(Attempt { state, .. }) => {

@@ -6,6 +6,7 @@ use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
+use crate::payments::FOREIGN_SHARD_REASON;
 use crate::recovery::UNRECORDED_VERDICT_REASON;
 use crate::{Gateway, GatewayError, Presentation, Rejection, SealedTransaction, TaggedPayment};
 
@@ -114,13 +115,13 @@ impl Gateway {
         self.last_request_id.0 += 1;
         let (id, is_sole) = (self.last_request_id, !self.is_replicated());
         let result = match request {
-            Request::SubmitPayments(payments)
-                if is_sole
-                    || self.check_admission(now_ms).is_err()
-                        && self.has_all_verdicts(&payments)? =>
-            {
+            Request::SubmitPayments(payments) if is_sole => {
                 self.submit_payments(now_ms, payments)?.map(Response::Admitted)
             }
+            // A verdict is final, and its owner may have failed while no takeover can be ordered.
+            Request::SubmitPayments(payments) if self.has_all_verdicts(&payments)? => self
+                .check_repetitions(&payments, FOREIGN_SHARD_REASON)?
+                .map(|checked| Response::Admitted(self.admit_payments(now_ms, payments, checked))),
             Request::SubmitStatements(statements, position) if is_sole => {
                 self.submit_statements(now_ms, &statements, position)?.map(Response::Admitted)
             }

@@ -27,7 +27,7 @@ use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
-use curlew_messages::shards::ShardSet;
+use curlew_messages::shards::{Shard, ShardSet};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
@@ -213,16 +213,24 @@ impl GatewayBackend for Backend {
             ..self.tag_payment(new)
         };
         let payments = Vec::from_iter(payments.into_iter().map(tag_payment));
-        // The owners of the other shards prefetch for themselves.
+        // The owners of the other shards prefetch for themselves, but this process may answer a repetition.
         let shards = match self.driver.get_recovery() {
             Recovery::Replicated { .. } => {
                 self.call_driver(|it| Ok(it.gateway.get_owned_shards())).await?
             }
             _ => ShardSet::ALL,
         };
-        let owned = payments.iter().filter(|payment| shards.contains(payment.get_shard()));
-        let id_tags: Vec<_> = owned.map(|payment| payment.id_tag).collect();
-        self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
+        let mut id_tags = Vec::from_iter(payments.iter().map(|payment| payment.id_tag));
+        self.read_index(move |index| {
+            if let Some(&first_tag) = id_tags.first()
+                && shards != ShardSet::ALL
+                && index.get_payment(first_tag)?.is_none()
+            {
+                id_tags.retain(|&id_tag| shards.contains(Shard::from_id_tag(id_tag)));
+            }
+            index.prefetch_payments(&id_tags)
+        })
+        .await?;
         Ok(self.execute_submission(Request::SubmitPayments(payments), &errors).await?.1)
     }
 

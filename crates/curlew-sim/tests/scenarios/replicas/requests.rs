@@ -308,6 +308,42 @@ fn every_process_gives_a_provisional_certificate_once_the_verdict_is_served() {
 }
 
 #[test]
+fn repetition_of_payments_with_verdicts_needs_no_owner_in_a_ledger_stall() {
+    let crash = Fault::Crash(vec![REPLICAS[2]], DiskState::Current);
+    for fault in [crash, Fault::Pause(REPLICAS[2]), Fault::Isolation(vec![REPLICAS[2]])] {
+        let mut simulation = start_replicas();
+        let records = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+        let changed = PaymentRecord { amount: "1".into(), ..records[2].clone() };
+        // Each of these repeats the payment, but they conflict with each other.
+        let with_references = ["A", "B"]
+            .map(|it| PaymentRecord { message_references: it.into(), ..records[2].clone() });
+        let expected = records.clone().map(|record| {
+            let payment = simulation.submit_record(record);
+            wait_for_state(&mut simulation, payment, Wait::Verdict)
+        });
+        simulation.run_for(1000);
+        simulation.begin_fault(Fault::LedgerStall);
+        simulation.begin_fault(fault);
+        // The requests precede the detection of the failure, and follow it and that of the stall.
+        for delay_ms in [0, 4000, 10_000] {
+            simulation.run_for(delay_ms);
+            for replica in [REPLICAS[0], REPLICAS[1]] {
+                match submit_once(&mut simulation, replica, &records.each_ref()) {
+                    Ok(Response::Admitted(admission)) => assert_eq!(admission.states, expected),
+                    other => panic!("delay_ms is {delay_ms}: {other:?}"),
+                }
+                let result = submit_once(&mut simulation, replica, &[&records[0], &changed]);
+                assert_eq!(result, Err(Rejection::Conflict(1)));
+                let result = submit_once(&mut simulation, replica, &with_references.each_ref());
+                assert_eq!(result, Err(Rejection::Conflict(1)));
+            }
+        }
+        assert_eq!(heal_and_count_accepted(&mut simulation), 3);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
 fn every_process_finds_a_payment_that_is_only_queued() {
     let mut simulation = start_replicas();
     let record = create_payment(&simulation, REPLICAS[0], "a");
