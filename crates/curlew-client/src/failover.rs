@@ -18,7 +18,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Which gateway gets a request first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Routing {
-    /// Each in turn, which spreads the load.
+    /// Each in turn, which spreads the load of submissions.
     RoundRobin,
     /// The same one until it fails, so that a later read shows no older state.
     Sticky,
@@ -90,7 +90,7 @@ fn is_verdict_pending(error: &ClientError) -> bool {
 impl Transport {
     /// Sends a POST request with the JSON `body`, or a GET request if there is none. After a failed
     /// connection or a 503, it sends the request to the next gateway at once. It returns an incomplete
-    /// response or a pending verdict only if no gateway has more.
+    /// response to a read, or a pending verdict, only if no gateway has more.
     pub async fn send_request(
         self: &Arc<Self>,
         routing: Routing,
@@ -108,7 +108,10 @@ impl Transport {
             let error = match self.send_to(endpoint, target, accept, body.clone()).await {
                 Ok(mut response) => {
                     response.extensions_mut().insert(endpoint.clone());
-                    if !response.headers().contains_key(INCOMPLETE_HEADER) {
+                    // A submission's stream is marked while a payment is pending, and its reader retries.
+                    if routing == Routing::RoundRobin
+                        || !response.headers().contains_key(INCOMPLETE_HEADER)
+                    {
                         return Ok(response);
                     }
                     incomplete.get_or_insert((index, response));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
@@ -75,15 +76,19 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         headers.insert(NEXT_POSITION_HEADER, status.next_position.into());
     }
     let progress = Progress::new(submission, query.wait, timeout);
+    // Only `Wait::None` has proved that this process was not replaced before the admission.
+    let create_view = |states: &[PaymentState]| {
+        let is_unproven = query.wait != Wait::None && gateway.backend.has_replicas();
+        View::from_mark(is_unproven && states.contains(&PaymentState::Pending))
+    };
     let Some(payment_ids) = payment_ids else {
-        let body = progress.wait_for_stream().await;
-        return Ok((headers, [(CONTENT_TYPE, NDJSON)], body).into_response());
+        let stream = progress.wait_for_stream().await;
+        let view = create_view(stream.get_states());
+        let content_type = [(CONTENT_TYPE, NDJSON)];
+        return Ok((headers, view, content_type, Body::new(stream)).into_response());
     };
     let states = progress.wait_for_states().await;
-    // Only `Wait::None` has proved that this process was not replaced before the admission.
-    let is_unproven = query.wait != Wait::None && gateway.backend.has_replicas();
-    let headers =
-        (headers, View::from_mark(is_unproven && states.contains(&PaymentState::Pending)));
+    let headers = (headers, create_view(&states));
     let results: Vec<_> = (payment_ids.into_iter().zip(states))
         .map(|(payment_id, state)| PaymentResult { payment_id, state })
         .collect();

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::HttpBody;
 use bytes::Bytes;
 use curlew_api::{PaymentState, PaymentUpdate, Wait};
 use hyper::body::Frame;
@@ -44,13 +44,18 @@ impl Progress {
 
     /// Returns the stream of states once it has a line or has ended. The response head then shares
     /// a write with the first line, and the client wakes once less (journal/gateway-api.md).
-    pub async fn wait_for_stream(mut self) -> Body {
+    pub async fn wait_for_stream(mut self) -> Self {
         let states = self.submission.states.iter().copied().enumerate();
         self.unsent_updates = states
             .filter(|(_, state)| *state != PaymentState::Pending || state.satisfies(self.wait))
             .collect();
         poll_fn(|context| self.poll_unsent_updates(context)).await;
-        Body::new(self)
+        self
+    }
+
+    /// Returns the state that each payment has reached so far.
+    pub fn get_states(&self) -> &[PaymentState] {
+        &self.submission.states
     }
 
     /// Waits until `unsent_updates` is not empty or the wait has ended.

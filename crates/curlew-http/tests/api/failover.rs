@@ -45,6 +45,27 @@ async fn submissions_alternate_between_the_gateways_that_are_ready() {
 }
 
 #[tokio::test]
+async fn submission_stays_at_a_gateway_whose_stream_is_incomplete() {
+    let fixture = Fixture::start().await;
+    let (_server, backend, url) = fixture.start_replica().await;
+    let payments = build_payments(2);
+    // Each gateway has one accepted payment, so its stream starts while the other is pending.
+    for url in [&url, &fixture.client_config.url] {
+        let config = ClientConfig { url: url.clone(), ..fixture.client_config.clone() };
+        let client = Client::new(&config).unwrap();
+        client.submit_payments(payments.clone(), Wait::None, TIMEOUT).await.unwrap();
+    }
+    for backend in [&backend, &fixture.backend] {
+        backend.accept_payments(1);
+        backend.lock_state().has_replicas = true;
+    }
+    let client = create_client(&fixture, &url);
+    let mut changes = client.stream_submission(payments, Wait::Accepted, TIMEOUT);
+    assert_eq!(changes.try_next().await.unwrap().unwrap().len(), 1);
+    assert_eq!(count_requests(&backend) + count_requests(&fixture.backend), 3);
+}
+
+#[tokio::test]
 async fn read_fails_over_from_a_paused_or_stopped_gateway() {
     let fixture = Fixture::start().await;
     // The kernel accepts its connections, and nothing answers them.

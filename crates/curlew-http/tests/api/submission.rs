@@ -115,6 +115,27 @@ async fn replica_marks_a_pending_state_that_no_read_barrier_precedes() {
 }
 
 #[tokio::test]
+async fn replica_marks_a_stream_that_can_end_without_a_line_for_a_payment() {
+    let fixture = Fixture::start().await;
+    let body = serde_json::to_vec(&build_payments(2)).unwrap();
+    // Returns whether the stream is incomplete, and its line count.
+    let read_stream = async |query: &str| {
+        let request = fixture.build_post(&format!("/v1/payments?{query}"), body.clone());
+        let response = request.header("accept", curlew_api::NDJSON).send().await.unwrap();
+        let is_incomplete = response.headers().contains_key(curlew_api::INCOMPLETE_HEADER);
+        (is_incomplete, response.text().await.unwrap().lines().count())
+    };
+    assert_eq!(read_stream("timeout_ms=20").await, (false, 0));
+    fixture.backend.lock_state().has_replicas = true;
+    assert_eq!(read_stream("timeout_ms=20").await, (true, 0));
+    assert_eq!(read_stream("wait=none").await, (false, 2));
+    for expected in [(true, 1), (false, 2)] {
+        fixture.backend.accept_payments(1);
+        assert_eq!(read_stream("timeout_ms=20").await, expected);
+    }
+}
+
+#[tokio::test]
 async fn stream_omits_pending_payments_and_ends_at_timeout() {
     let fixture = Fixture::start().await;
     let body = serde_json::to_vec(&build_payments(2)).unwrap();
