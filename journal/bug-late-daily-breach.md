@@ -75,3 +75,14 @@ so a prototype sent each fragment through two tunnels with different relays.
 
 Neither prototype removes the issue. With them a fragment crosses five links instead of three, after any wait of 400 ms or always, and the comparisons of 40 members send 191 MB on one path.
 A loaded network has such waits without outliers, and the effect there was not measured. A fix needs fewer rounds as well: the comparisons take about 50.
+
+### Auditors that wait for a core
+
+Each of a computation's 90 rounds waits for its slowest member, and no relay bypasses a descheduled process. In the simulator, 11 auditors run in turn for one time slice each:
+
+| wait between an auditor's slices | 0.1 s | 0.3 s | 0.5 s | 0.7 s | 1 s | 1.2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| a breach just after the start of a checkpoint shows after, seed 0 | 20 s | 31 s | 48 s | 67 s | 97 s | over 20 minutes |
+
+In the last run at least 4 attempts failed in their computation, and the first checkpoint was stored after 16 minutes. See `known_issue_breach_shows_within_sixty_seconds_if_auditors_wait_a_second_for_a_core`.
+No fix was tried: fewer rounds would move the limit, and no protocol keeps a deadline under every shortage of CPU.

@@ -30,6 +30,7 @@ at a gateway that is not ready: all of its parties were screened, and a 503 woul
 
 **No fix.** Release 0.2.0 stored equal bytes everywhere for two payments that differ only in the UETR, under `ship_to`, or by a move between fields that keeps the order of the keys. So did 0.1.0 for address lines.
 A network that accepted A and one that accepted B therefore have one state, and B must be a conflict in the first and a repetition in the second. Binding the first variant that arrives after the upgrade would
-refuse the true repetition whenever the other came first. See `known_issue_payment_of_an_earlier_release_conflicts_with_one_of_two_uetrs`.
+refuse the true repetition whenever the other came first. See `known_issue_payment_of_an_earlier_release_conflicts_with_one_of_two_uetrs`
+and `known_issue_payment_of_an_earlier_release_conflicts_with_its_party_in_another_field`.
 
 A true repetition keeps its `pass` even if only this release's keys would match a party. That verdict is final.

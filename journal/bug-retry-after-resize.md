@@ -25,3 +25,6 @@ got 409 before and gets its receipt now.
 
 **Open.** The tester's soak, which also erases and reverts logs and brings removed processes back, had 13 such retries, and no other violation. Those with a lost majority have no fix, by the argument above.
 `known_issue_retry_gets_its_receipt_after_most_logs_are_lost` shows that case.
+
+After a removal, the removed processes may have had the only marks: `known_issue_retry_gets_its_receipt_after_processes_are_removed`. On processes, that retry and
+one with another key both got `advice-log-incomplete`.

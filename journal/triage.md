@@ -79,7 +79,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | D53 | One lying ledger node misstated `status`. | fixed | [false ledger status](bug-false-ledger-status.md) |
 | D54, A30 | An auditor that keeps reporting corruption slows a refresh. | outside | A refresh has no promised duration. |
 | D55, M38 to M41, A7, A20, A27, A36 | Fault tests and checkers were relaxed. | fixed | [weakened tests](bug-weakened-tests.md) |
-| M15 | On a machine short of CPU, a breach took over 60 s. | **open** | It still does. `daily/wrong-shares` ran twice at 4fb7ec4, with 60 auditors and 200 payments a second on 8 shared cores. At a load average of 90 to 133 the breaches showed after 44 s. At 309 to 452, when a median verdict took 4.8 s, none showed in 60 s. |
+| M15 | On a machine short of CPU, a breach took over 60 s. | **open** | It still does. `daily/wrong-shares` ran twice at 4fb7ec4, with 60 auditors and 200 payments a second on 8 shared cores. At a load average of 90 to 133 the breaches showed after 44 s. At 309 to 452, when a median verdict took 4.8 s, none showed in 60 s. Known issue; [late daily breach](bug-late-daily-breach.md#auditors-that-wait-for-a-core). |
 | M18 | A step to 400,000 payments a second congests the network for 80 s. | outside | That is 20 times the peak. |
 | M19 | The ledger stops for up to 7 s when a node resumes while `f` others are killed. | outside | It resumes well within the 60 s. The cause is still a guess. |
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |

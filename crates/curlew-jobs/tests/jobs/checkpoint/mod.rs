@@ -23,6 +23,8 @@ mod owed_statements;
 mod partial_write_offs;
 mod phases;
 mod progress;
+mod seven_firms;
+mod slow_auditors;
 mod slow_links;
 mod totals;
 mod totals_liars;

@@ -229,6 +229,23 @@ fn known_issue_retry_gets_its_receipt_after_most_logs_are_lost() {
 }
 
 #[test]
+#[should_panic(expected = "the retry has no receipt")]
+fn known_issue_retry_gets_its_receipt_after_processes_are_removed() {
+    let mut simulation = start_replicas();
+    // The simulated log does not compare process counts. After a removal the real one acts like a lost log.
+    let absence = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.run_for(2000);
+    assert_eq!(present_with_key(&mut simulation, REPLICAS[1], (7, 1)), Some(First));
+    simulation.begin_fault(Fault::Crash(REPLICAS[1..].into(), DiskState::Current));
+    simulation.reduce_replica_count(1);
+    simulation.end_fault(absence);
+    simulation.run_for(5000);
+    let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
+    assert!(matches!(actual, Some(Retried | Unknown)), "{actual:?}");
+    assert_eq!(actual, Some(Retried), "the retry has no receipt");
+}
+
+#[test]
 fn majority_that_reaches_no_ledger_node_decides_advices() {
     let mut simulation = start_replicas();
     let nodes = [&REPLICAS[2..], &list_ledger_nodes(&simulation)].concat();
