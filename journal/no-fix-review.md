@@ -20,7 +20,7 @@ A model that wrote none of them tried to refute each argument, against the brief
 | [With 7 of 10 firms, one more stops all payments.](bug-forged-pass.md) | outside | Four firms are faulty, and acceptance is promised to need 7. |
 | [A member and 3 firms fail a true statement.](bug-unmarked-conservation-failure.md) | outside | The bound for daily verdicts is 2 firms. |
 | [A liar among 4 running holders costs 10 minutes.](bug-liar-among-five-holders.md) | no fix | Three honest shares must say nothing, so no correct verdict exists until a holder returns. |
-| [`e2fsck` deletes a file.](bug-power-loss-without-journal.md) | no fix | Without a journal, any program's deleted inode can share blocks with that file. The loss is real, and is repaired as promised. It is the only known issue without a test. |
+| [`e2fsck` deletes a file.](bug-power-loss-without-journal.md) | no fix | Without a journal, any program's deleted inode can share blocks with that file. The loss is real, and is repaired as promised. The manual's requirements now exclude that file system. |
 | [One party adds 650 GB of blocks a week.](bug-ledger-disk-filling.md) | no fix | A flood of valid payments is a busy member. No promise bounds the blocks. |
 | [A waiting `statement submit` replaces a later repetition.](bug-delayed-statement-after-repetition.md) | no bug | The commands overlap, so either order is valid, and each prints its true revision. A stopped command retries nothing. |
 | [A copy of a request that got 422 is accepted later.](bug-refusal-without-attempt.md) | no bug | Only `refused` is promised to hold for copies. The accepted copy had no answer, as after a 429 for its retry. |
