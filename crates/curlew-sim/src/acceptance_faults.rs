@@ -13,7 +13,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::random_run::{Action, TimedActions, add_fault, choose};
-use crate::{Config, DiskState, Fault, Simulation};
+use crate::witness::WitnessNode;
+use crate::{BatchTruth, Config, DiskState, Fault, Simulation};
 
 /// With this, a restarted witness also sees earlier blocks again. Crashes lose only as many witness
 /// logs as the quorums tolerate.
@@ -91,19 +92,43 @@ impl Simulation {
         self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)))
     }
 
-    /// Returns what a crash with `disk_state` does to the witness log of `firm`. The quorums of
-    /// receipts and of seals share n - 2f nodes, of which one must be honest and have its log.
+    /// Returns the disk with which the ledger node of `firm` returns from a crash with `disk_state`.
     pub(crate) fn bound_log_loss(&self, firm: FirmId, disk_state: DiskState) -> DiskState {
-        let others = (0..).map(FirmId).zip(&self.witnesses).filter(|&(other, _)| other != firm);
-        let faulty = others.filter(|&(other, node)| {
-            node.has_lost_log || self.config.is_byzantine(NodeId::Ledger(other))
-        });
-        let node_count = self.witnesses.len();
-        let shared_count = node_count - 2 * curlew_beacon::get_fault_tolerance(node_count);
-        match self.config.acceptance_faults.is_some() && faulty.count() + 1 >= shared_count {
+        match self.config.acceptance_faults.is_some()
+            && self.exceeds_witness_bound(firm, |node| node.has_lost_log)
+        {
             true => DiskState::Current,
             false => disk_state,
         }
+    }
+
+    /// Makes a witness log survive each later crash at which its loss would exceed the promised bound for
+    /// an undecided transaction. The node's other files are lost as usual.
+    pub fn enforce_log_loss_bound(&mut self) {
+        self.has_log_loss_bound = true;
+    }
+
+    /// Whether a crash may remove records from the witness log of `firm`.
+    pub(crate) fn may_lose_log(&self, firm: FirmId) -> bool {
+        let is_undecided = |it: &BatchTruth| {
+            !it.is_closed && (it.get_accepted() | it.batch.barred).len() < it.records.len()
+        };
+        // Every loss that counts for a later batch also counts for the oldest one.
+        let oldest = self.batches().iter().find(|(_, truth)| is_undecided(truth));
+        !self.has_log_loss_bound
+            || oldest.is_none_or(|(&batch, _)| {
+                !self.exceeds_witness_bound(firm, |node| node.log_loss_position > batch)
+            })
+    }
+
+    /// Whether `firm`, the Byzantine nodes and those that satisfy `has_loss` are n - 2f or more. The quorums
+    /// of receipts and of seals share that many nodes, of which one must be honest and have its log.
+    fn exceeds_witness_bound(&self, firm: FirmId, has_loss: impl Fn(&WitnessNode) -> bool) -> bool {
+        let faulty = (0..).map(FirmId).zip(&self.witnesses).filter(|&(other, node)| {
+            other == firm || has_loss(node) || self.config.is_byzantine(NodeId::Ledger(other))
+        });
+        let node_count = self.witnesses.len();
+        faulty.count() >= node_count - 2 * curlew_beacon::get_fault_tolerance(node_count)
     }
 
     /// Has the double signers sign the roots that `report` is the first to acknowledge.

@@ -164,7 +164,7 @@ impl Simulation {
                 self.ordering.nodes.remove(&firm);
                 let disk_state = self.bound_log_loss(firm, disk_state);
                 self.lose_segment_files(firm, disk_state);
-                self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);
+                self.crash_witness(firm, disk_state);
             }
             NodeId::Operator(_) | NodeId::OperatorConnection(..) => {}
         }

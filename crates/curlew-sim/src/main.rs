@@ -114,6 +114,9 @@ fn run_seeds(
         for violation in result.violations.iter().take(MAX_PRINTED_COUNT) {
             println!("seed {seed}: {violation}");
         }
+        if let omitted_count @ 1.. = result.violations.len().saturating_sub(MAX_PRINTED_COUNT) {
+            println!("seed {seed}: {omitted_count} further violations");
+        }
         if let Some(directory) = &arguments.history_directory
             && !result.violations.is_empty()
         {

@@ -106,6 +106,7 @@ fn run_random_schedule(
     }
     tracing::debug!("{config:?}");
     let mut simulation = Simulation::new(config.with_short_day_windows());
+    simulation.enforce_log_loss_bound();
     // Faults during payments often exceed the bounds of the jobs, so some seeds have none.
     let has_faults = !has_jobs || job_random.random();
     let mut schedule = draw_schedule(&simulation, has_faults, &mut random);

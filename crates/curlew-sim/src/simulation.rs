@@ -48,6 +48,8 @@ pub struct Simulation {
     /// The last honest copies that each ledger node has lost beyond the fault bound.
     pub(crate) segment_backups: BTreeMap<FirmId, std::sync::Arc<curlew_archiver::MemoryFiles>>,
     pub(crate) witnesses: Vec<WitnessNode>,
+    /// Set by [`Self::enforce_log_loss_bound`].
+    pub(crate) has_log_loss_bound: bool,
     /// The batches and proof roots that the double signers have signed.
     pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
     pub(crate) auditors: Vec<AuditorNode>,
@@ -92,6 +94,7 @@ impl Simulation {
             segment_files: BTreeMap::new(),
             segment_backups: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
+            has_log_loss_bound: false,
             double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
             gateways: gateways.map(|&node| (node, GatewayNode::default())).collect(),

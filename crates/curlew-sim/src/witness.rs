@@ -27,6 +27,8 @@ pub(crate) struct WitnessNode {
     is_replaying: bool,
     log: Vec<Vec<u8>>,
     pub has_lost_log: bool,
+    /// The ledger's next position when a crash last removed records of `log`.
+    pub log_loss_position: u64,
     unsynced_write: Option<LogWrite>,
 }
 
@@ -38,20 +40,36 @@ impl WitnessNode {
         }
     }
 
-    pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
+    /// Ends the process, and returns how many records of `log` a disk in `disk_state` has.
+    fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) -> usize {
         self.machine = None;
         self.unsynced_write.take_if(|_| random.random());
         self.sync_log();
         self.has_lost_log |= disk_state != DiskState::Current;
         match disk_state {
-            DiskState::Current => {}
-            DiskState::Old => self.log.truncate(random.random_range(0..=self.log.len())),
-            DiskState::Empty => self.log.clear(),
+            DiskState::Current => self.log.len(),
+            DiskState::Old => random.random_range(0..=self.log.len()),
+            DiskState::Empty => 0,
         }
     }
 }
 
 impl Simulation {
+    /// Returns the number of synced records in the witness log of `firm`.
+    pub fn count_witness_records(&self, firm: FirmId) -> usize {
+        self.witnesses[usize::from(firm.0)].log.len()
+    }
+
+    pub(crate) fn crash_witness(&mut self, firm: FirmId, disk_state: DiskState) {
+        let may_lose_log = self.may_lose_log(firm);
+        let node = &mut self.witnesses[usize::from(firm.0)];
+        let record_count = node.crash(disk_state, &mut self.scheduler.random);
+        if may_lose_log && record_count < node.log.len() {
+            node.log.truncate(record_count);
+            node.log_loss_position = self.truth.get_next_position();
+        }
+    }
+
     pub(crate) fn start_witness(&mut self, firm: FirmId) {
         let node = &mut self.witnesses[usize::from(firm.0)];
         let (keystore, network) =

@@ -133,9 +133,8 @@ fn seeds_with_pruning_keep_every_invariant() {
     }
 }
 
-/// The cause is unknown, so a change of this seed's run is no fix. See journal/final-checks.md.
+/// Beside 2 liars among 7 ledger nodes, 2 that have receipted undecided batches crash with empty disks.
 #[test]
-#[should_panic(expected = "ConsistentVotes")]
-fn known_issue_position_with_an_honest_vote_is_not_refused() {
+fn position_with_an_honest_vote_is_not_refused() {
     assert_eq!(run_replicated_seed(120449).violations, []);
 }

@@ -12,7 +12,7 @@ use curlew_messages::message::Message;
 use curlew_messages::report::{Acknowledgement, Report};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::{NodeId, codec};
-use curlew_sim::{Config, DiskState, Fault, FaultId, FeedBehaviour, Simulation};
+use curlew_sim::{Config, DiskState, Fault, FaultId, FeedBehaviour, Invariant, Simulation};
 
 use crate::support::*;
 
@@ -99,6 +99,37 @@ fn receipted_transaction_is_accepted_after_a_power_loss_with_three_liars_and_two
     restart_ledger_nodes(&mut simulation, 0..2, DiskState::Empty);
     restart_ledger_nodes(&mut simulation, 2..12, DiskState::Current);
     assert_accepted_at_closing(simulation, stall);
+}
+
+/// A third lost log exceeds `n - 2f - 1`: the 9 seals then come from the liars, the uninformed nodes and those 3.
+#[test]
+fn check_detects_a_refusal_after_three_lost_logs_beside_three_liars() {
+    let (mut simulation, stall) = create_verdict_without_acknowledgements();
+    restart_ledger_nodes(&mut simulation, 0..3, DiskState::Empty);
+    simulation.begin_fault(Fault::Crash(list_firm_nodes(3..6), DiskState::Current));
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| simulation.batches()[&1].is_closed));
+    assert!(simulation.batches()[&1].get_accepted().is_empty());
+    assert_eq!(simulation.finish().violations[0].invariant, Invariant::ConsistentVotes);
+}
+
+#[test]
+fn log_loss_bound_keeps_only_the_logs_that_an_undecided_transaction_needs() {
+    let list_empty_logs = |it: &Simulation| {
+        Vec::from_iter((0..6).filter(|&firm| it.count_witness_records(FirmId(firm)) == 0))
+    };
+    let (mut simulation, stall) = create_verdict_without_acknowledgements();
+    simulation.enforce_log_loss_bound();
+    restart_ledger_nodes(&mut simulation, 0..3, DiskState::Empty);
+    assert_eq!(list_empty_logs(&simulation), [0, 1]);
+    simulation.begin_fault(Fault::Crash(list_firm_nodes(3..6), DiskState::Current));
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| simulation.batches()[&1].is_closed));
+    assert!(simulation.batches()[&1].get_accepted().contains(0));
+    simulation.end_all_faults();
+    restart_ledger_nodes(&mut simulation, 0..6, DiskState::Empty);
+    assert_eq!(list_empty_logs(&simulation), [0, 1, 2, 3, 4, 5]);
+    assert_clean(simulation);
 }
 
 #[test]
