@@ -212,7 +212,7 @@ impl Auditor {
                     .take()
                     .map_or(height, |it| it.min(height)),
                 verifier: Box::new(verifier.clone()),
-                may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
+                may_start_jobs: self.follower.may_be_caught_up() && self.disk.is_checked(),
                 holdings_check,
                 open_positions,
             });

@@ -86,6 +86,9 @@ pub struct Follower {
     last_block_ms: Option<u64>,
     /// When `backlog_count` was last short. One sender's claim of a long backlog does not undo it.
     last_caught_up_ms: Option<u64>,
+    /// `next_height` at that time.
+    caught_up_height: u64,
+    last_rotation_ms: u64,
     rotation_due_ms: u64,
     /// Set while a block is expected, after an entry or after confirmations of it.
     stall_due_ms: Option<u64>,
@@ -113,6 +116,8 @@ impl Follower {
             backlog_count: u64::MAX,
             last_block_ms: None,
             last_caught_up_ms: None,
+            caught_up_height: 0,
+            last_rotation_ms: 0,
             // The first sources are whichever nodes connect first, so they are replaced early.
             rotation_due_ms: 0,
             stall_due_ms: None,
@@ -320,7 +325,11 @@ impl Follower {
         self.handle_block_timeout(now_ms, outbox);
         let is_stalled = self.stall_due_ms.is_some_and(|due_ms| now_ms >= due_ms);
         self.end_unconfirmed_omission(now_ms, is_stalled, outbox);
-        if now_ms >= self.rotation_due_ms || is_stalled {
+        // The only ledger node that delivers may claim a false backlog, which another's copy refutes.
+        let has_lasting_backlog = self.is_lagging()
+            && (self.last_caught_up_ms)
+                .is_some_and(|it| now_ms >= it.max(self.last_rotation_ms) + STALL_TIMEOUT_MS);
+        if now_ms >= self.rotation_due_ms || is_stalled || has_lasting_backlog {
             if !self.add_source(outbox) {
                 self.resubscribe(outbox);
             }
@@ -330,7 +339,7 @@ impl Follower {
             // A new subscription is also what skips a backlog.
             let interval_ms =
                 if self.is_lagging() { STALL_TIMEOUT_MS } else { ROTATION_INTERVAL_MS };
-            self.rotation_due_ms = now_ms + interval_ms;
+            (self.last_rotation_ms, self.rotation_due_ms) = (now_ms, now_ms + interval_ms);
             self.stall_due_ms = self.stall_due_ms.map(|_| now_ms + STALL_TIMEOUT_MS);
         }
         self.request_policy(now_ms, outbox);
@@ -354,9 +363,17 @@ impl Follower {
         self.last_block_ms.unwrap_or_default()
     }
 
+    /// Whether the follower was without a long backlog a short time or a few blocks before its last block.
+    /// After a ledger stall only the latter holds, until a ledger node refutes a false claim of a backlog.
+    pub fn may_be_caught_up(&self) -> bool {
+        self.is_last_block_recent()
+            || self.last_caught_up_ms.is_some()
+                && self.next_height <= self.caught_up_height + Subscription::MAX_REPLAY_COUNT
+    }
+
     /// Whether the follower was without a long backlog shortly before its last block. Unlike
     /// [`Self::is_lagging`], it does not depend on the claim of the first node to send that block.
-    pub fn is_last_block_recent(&self) -> bool {
+    pub(crate) fn is_last_block_recent(&self) -> bool {
         self.last_block_ms.is_some_and(|block_ms| self.is_synchronized(block_ms))
     }
 
@@ -377,7 +394,7 @@ impl Follower {
             self.backlog_count = self.backlog_count.min(claimed_count);
         }
         if !self.is_lagging() {
-            self.last_caught_up_ms = Some(now_ms);
+            (self.last_caught_up_ms, self.caught_up_height) = (Some(now_ms), self.next_height);
         }
     }
 

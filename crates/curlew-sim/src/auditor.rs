@@ -114,6 +114,12 @@ impl Simulation {
         (node.backup, node.is_backup_fixed) = (node.writer.store().open_copy(), true);
     }
 
+    /// Whether `id` runs and reports that it is ready.
+    pub fn is_auditor_ready(&self, id: AuditorId) -> bool {
+        let now_ms = self.get_local_time(NodeId::Auditor(id));
+        self.get_auditor(id).is_some_and(|auditor| auditor.check_readiness(now_ms).is_ok())
+    }
+
     /// Lets no commit of `id` finish in the next `duration_ms`.
     pub fn stall_disk(&mut self, id: AuditorId, duration_ms: u64) {
         let node = &mut self.auditors[usize::from(id.0)];

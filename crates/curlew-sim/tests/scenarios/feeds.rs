@@ -1,13 +1,18 @@
 //! Followers of Byzantine ledger nodes.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
 use bytes::Bytes;
 use curlew_auditor::Auditor;
 use curlew_follower::{FIRST_HEIGHT, Follower};
 use curlew_messages::confirmation::{Confirmation, hash_block};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::{MaintenanceEvent, Motion};
 use curlew_messages::message::{FeedItem, Message, Outbox};
 use curlew_messages::{NodeId, codec};
-use curlew_sim::{Config, FeedBehaviour, Simulation};
+use curlew_sim::{Config, Fault, FaultId, FeedBehaviour, Simulation};
 
 use crate::support::*;
 
@@ -197,5 +202,74 @@ fn assert_always_available(behaviour: FeedBehaviour) {
     }
     let refused_count = simulation.get_gateway(MEMBER).unwrap().statistics().refused_count;
     assert_eq!((unready_count, refused_count), (0, 0));
+    assert_clean(simulation);
+}
+
+const BACKLOG_LIAR: NodeId = NodeId::Ledger(FirmId(1));
+
+fn is_block(frame: &Bytes) -> bool {
+    matches!(codec::decode(frame), Ok(Message::Block(_)))
+}
+
+/// Returns a simulation whose ledger has stalled for 15 s. Every follower has once subscribed to
+/// [`BACKLOG_LIAR`], which ignores the end of a subscription.
+fn stall_with_backlog_liar() -> (Simulation, FaultId) {
+    let faulty_ledger_nodes = [(FirmId(1), FeedBehaviour::InflatedHeight)].into();
+    let mut simulation = start_simulation(Config { faulty_ledger_nodes, ..Config::new(0, 12) });
+    complete_payment(&mut simulation, MEMBER);
+    simulation.run_for(70_000);
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    simulation.run_for(15_000);
+    (simulation, stall)
+}
+
+#[test]
+fn false_backlog_after_a_stall_keeps_no_auditor_out_of_a_job() {
+    let (mut simulation, stall) = stall_with_backlog_liar();
+    simulation.set_frame_delay(|sender, _, frame| {
+        match sender != BACKLOG_LIAR && is_block(frame) {
+            true => 500,
+            false => 0,
+        }
+    });
+    let authors = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<_>>::new()));
+    let recorded = authors.clone();
+    simulation.set_post_filter(move |post| {
+        recorded.borrow_mut().entry(post.job).or_default().insert(post.auditor);
+        true
+    });
+    let event_count = simulation.list_maintenance_events().count();
+    let find_job = |it: &Simulation| {
+        it.list_maintenance_events().skip(event_count).find_map(|event| match event {
+            MaintenanceEvent::Reshare(job, _) => Some(*job),
+            _ => None,
+        })
+    };
+    simulation.approve_motion(&Motion::Refresh);
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(400, |it| find_job(it).is_some()));
+    let job = find_job(&simulation).unwrap();
+    simulation.run_for(5000);
+    assert_eq!(authors.take().remove(&job), Some(simulation.network().auditors().collect()));
+    assert_clean(simulation);
+}
+
+#[test]
+fn follower_with_two_silent_sources_replaces_one_soon_after_a_false_backlog() {
+    let (mut simulation, stall) = stall_with_backlog_liar();
+    // Each follower's two current sources send it no further block.
+    let mut subscriptions = BTreeSet::new();
+    simulation.set_frame_filter(move |sender, recipient, frame| {
+        if let Ok(Message::Subscribe(Some(_))) = codec::decode(frame) {
+            subscriptions.insert((recipient, sender));
+        }
+        sender == BACKLOG_LIAR || !is_block(frame) || subscriptions.contains(&(sender, recipient))
+    });
+    simulation.end_fault(stall);
+    simulation.run_for(2000);
+    for auditor in simulation.network().auditors() {
+        assert!(simulation.is_auditor_ready(auditor), "{auditor:?} is not ready");
+    }
+    assert!(simulation.is_gateway_ready(MEMBER));
     assert_clean(simulation);
 }
