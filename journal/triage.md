@@ -91,11 +91,11 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | M33 | A slow ledger node delayed a takeover. | fixed | [slow record source](bug-slow-record-source.md) |
 | M33, A28 | A takeover took 3.1 s on a loaded machine. | **open** | `gateway-failover` at 4fb7ec4, with 10 firms and 1,500 payments a second on 8 shared cores, had no violation or refusal in 342,419 payments. The slowest verdicts of 5 faults took 0.5 to 2.1 s. Two cuts had 17.5 and 6.3 s as the load average rose to 350, but the phases before them had 14.2 and 9.5 s without a fault. |
 | M34 | Followers took the height of a replaying ledger node for the latest. | fixed | [stale operator view](bug-stale-operator-view.md) |
-| M35 | After a power cut, one client got no response for 15 s. | **open** | Not run again; it needs virtual machines. |
-| M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | **open** | Not run again; it needs that emulator. |
+| M35 | After a power cut, one client got no response for 15 s. | outside | Not run again. [The record](promise-check.md) has a TCP stall at an MTU of 60,000, which the client's ping timeout ended. Those payments took at most 30 s, within the 60 s. |
+| M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | outside | That emulator computes AES wrongly. Under QEMU 7.2.22 with `-cpu max`, a C program without Curlew gets another upper half from a 256-bit `vaesenc` than from `aesenc`, whereas natively they are equal. `shorter_expansion_is_a_prefix` fails there, and passes with `-vaes`. Such a node is one of the faulty ones. |
 | M37 | Commands with one operator key closed each other's connections. | fixed | [concurrent commands](bug-concurrent-commands.md) |
 | M37 | The unit of a retired auditor keeps restarting if it is started again. | outside | The guide says to disable it, and each start names the cause. |
-| M42, A37 | Gaps in the tests, such as torn blocks, colluding liars in random runs, and fuzzing of job messages and vault files. | **open** | Job messages and vault files [have fuzz targets](job-and-vault-fuzzing.md). The other two remain. The others were not checked. |
+| M42, A37 | Gaps in the tests, such as torn blocks, colluding liars in random runs, and fuzzing of job messages and vault files. | **open** | Job messages and vault files [have fuzz targets](job-and-vault-fuzzing.md). The simulated disk tears blocks at 512 bytes for the auditors' store, the logs and the registers; `curlew-lsm` is tested with zeroed ranges. Colluding liars remain. The others were not checked. |
 | A2 | A block result could exceed the bound of its decoders. | fixed | [result size](bug-result-size.md) |
 | A4 | A cheating member could keep a batch open for ever. | fixed | [batch open for ever](bug-batch-open-for-ever.md) |
 | A12 | Two firms that withhold acknowledgements from one member cut its rate. | outside | The promise covers one lying auditor. |
