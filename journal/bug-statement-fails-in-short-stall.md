@@ -11,3 +11,6 @@ the days that a camt.053 owes, and the check of an ambiguous period. Each needs 
 **Test.** `submission_outlasts_a_ledger_stall_in_each_of_its_reads` covers the first two, and was seen to fail without the fix.
 
 **Cost.** In a long stall, the command fails after its timeout instead of at once.
+
+**The same in `bench`.** A run of CI on a machine with a load average of 600 showed that `bench` ended with a 503 if the ledger stalled during its first reads. It now repeats them
+in the same way. The test is `bench_waits_for_the_end_of_a_ledger_stall`.

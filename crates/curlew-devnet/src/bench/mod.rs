@@ -17,7 +17,7 @@ use anyhow::Context;
 use curlew_client::Client;
 use curlew_client::api::{DayQuery, DayStatus, VerdictQuery};
 use curlew_operator::progress;
-use curlew_rules::{MemberId, SettlementDate, SizeClass};
+use curlew_rules::{MemberId, Policy, SettlementDate, SizeClass};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
@@ -88,20 +88,40 @@ async fn find_open_date(reader: &Client) -> anyhow::Result<SettlementDate> {
     anyhow::bail!("every settlement date is closed")
 }
 
-/// Runs the schedule against `gateways`. Resources are measured only on a local cluster.
-pub async fn run_bench(gateways: Gateways, options: BenchOptions) -> anyhow::Result<BenchReport> {
+/// The state of the network from which a run starts.
+pub struct InitialState {
+    reader: Client,
+    policy_version: u64,
+    policy: Policy,
+    settlement_date: SettlementDate,
+    first_position: u64,
+}
+
+/// Reads the state from which a run starts. It changes nothing, so a caller can repeat it.
+pub async fn read_initial_state(gateways: &Gateways) -> anyhow::Result<InitialState> {
     let reader = gateways.select_reader().await?;
     let (policy_version, policy) = reader.get_policy().await?;
+    let settlement_date = find_open_date(&reader).await?;
+    let first_position = find_listing_end(&reader).await?;
+    Ok(InitialState { reader, policy_version, policy, settlement_date, first_position })
+}
+
+/// Runs the schedule against `gateways`. Resources are measured only on a local cluster.
+pub async fn run_bench(
+    gateways: Gateways,
+    state: InitialState,
+    options: BenchOptions,
+) -> anyhow::Result<BenchReport> {
+    let InitialState { reader, policy_version, policy, settlement_date, first_position } = state;
     let (policy, members) = (Arc::new(policy), gateways.members().clone());
     let workload_options = WorkloadOptions {
         seed: options.seed,
         id_prefix: format!("bench-{:016x}-", rand::random::<u64>()),
-        settlement_date: find_open_date(&reader).await?,
+        settlement_date,
         size_class: options.size_class,
         sender: options.sender,
     };
     let workload = Workload::new(members.clone(), policy.clone(), workload_options)?;
-    let first_position = find_listing_end(&reader).await?;
     let listed_member = options.part.select_listed_member(&match options.sender {
         Some(sender) => vec![sender],
         None => (gateways.iter_clients().map(|client| gateways.find_member(client.get_member())))

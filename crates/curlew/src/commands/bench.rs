@@ -7,9 +7,10 @@ use clap::Args;
 use curlew_rules::SizeClass;
 
 use super::arguments::{TargetArguments, parse_rate, parse_seconds, parse_size_class};
-use crate::bench::{BenchOptions, LoadPart, run_bench};
+use crate::bench::{BenchOptions, LoadPart, read_initial_state, run_bench};
 use crate::output::{Format, print_object};
 use crate::schedule::Schedule;
+use crate::submit::retry_request;
 
 #[derive(Args)]
 pub struct BenchArguments {
@@ -36,7 +37,7 @@ pub struct BenchArguments {
     /// The time of that change [default: half of the duration]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "step_rate")]
     step_at: Option<Duration>,
-    /// The longest wait to send a payment, and the longest wait for its verdict after that
+    /// The longest wait for the network or to send a payment, and the longest wait for its verdict after that
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
     /// Send only this part of the load; other generators send the rest
@@ -51,7 +52,8 @@ pub struct BenchArguments {
 }
 
 pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> anyhow::Result<()> {
-    let gateways = arguments.target.open_gateways().await?;
+    let open_gateways = async || arguments.target.open_gateways().await;
+    let gateways = retry_request(arguments.timeout, open_gateways).await?;
     let sender = arguments.member.map(|name| gateways.find_member(&name)).transpose()?;
     let options = BenchOptions {
         schedule: Schedule::with_step(
@@ -68,7 +70,9 @@ pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> any
         sender: sender.or(gateways.get_only_member()),
         has_timeline: arguments.timeline,
     };
-    let report = run_bench(gateways, options).await?;
+    let state =
+        retry_request(options.timeout, async || read_initial_state(&gateways).await).await?;
+    let report = run_bench(gateways, state, options).await?;
     print_object(format, &report)?;
     let wrong_count = report.counts.wrong_verdicts;
     ensure!(wrong_count == 0, "{wrong_count} verdicts are wrong");

@@ -189,6 +189,24 @@ fn gateway_with_an_incomplete_index_does_not_end_the_listing_early() {
 }
 
 #[test]
+fn bench_waits_for_the_end_of_a_ledger_stall() {
+    let cluster = TestCluster::start(1);
+    let nodes = "f05-ledger f06-ledger f07-ledger";
+    cluster.run_command(&format!("cluster stop {nodes}")).expect_success();
+    let read_file = |name: &str| std::fs::read_to_string(cluster.get_path(name)).unwrap();
+    let mut command = cluster.build_cluster_command("bench --rate 5 --duration 1 --timeout 300");
+    command.stderr(std::fs::File::create(cluster.get_path("bench.err")).unwrap());
+    let mut bench = BackgroundProcess::spawn(&mut command, &cluster.get_path("bench.out"));
+    let stderr = wait_until("the command reports the stall", || {
+        Some(read_file("bench.err")).filter(|text| text.contains("no quorum"))
+    });
+    assert!(stderr.contains("waiting for up to"), "{stderr}");
+    cluster.run_command(&format!("cluster start {nodes}")).expect_success();
+    let status = wait_until("the command ends", || bench.0.try_wait().unwrap());
+    assert!(status.success(), "{}", read_file("bench.err"));
+}
+
+#[test]
 fn listing_outlasts_a_short_ledger_stall() {
     let cluster = TestCluster::start(1);
     let ledger_nodes = list_nodes(&cluster, Role::Ledger);
