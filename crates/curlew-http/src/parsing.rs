@@ -48,8 +48,8 @@ pub(crate) fn parse_independent_records<T: DeserializeOwned>(
     let RecordList { records, is_array } = match parse_records(text, name, MAX_PAYMENT_COUNT) {
         Ok(list) => list,
         Err(error) => {
-            let list = parse_records::<Box<RawValue>>(text, name, MAX_PAYMENT_COUNT);
-            let elements = list.ok().filter(|list| list.is_array).ok_or(error)?.records;
+            let list = parse_records::<Box<RawValue>>(text, name, MAX_PAYMENT_COUNT)?;
+            let elements = list.is_array.then_some(list.records).ok_or(error)?;
             let records = elements.iter().map(|element| parse_document(element.get())).collect();
             return Ok(RecordList { records, is_array: true });
         }

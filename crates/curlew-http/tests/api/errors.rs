@@ -181,6 +181,13 @@ async fn stalled_backend_gets_503() {
 }
 
 #[tokio::test]
+async fn oversized_lookup_with_a_malformed_item_is_too_large() {
+    let fixture = Fixture::start().await;
+    let response = fixture.send_post("/v1/payments/lookup", &json!(vec![Value::Null; 4097])).await;
+    assert_eq!(response.status(), 413);
+}
+
+#[tokio::test]
 async fn malformed_item_of_a_lookup_affects_only_itself() {
     let fixture = Fixture::start().await;
     fixture.send_post("/v1/payments?wait=none", &build_payments(1)).await;
