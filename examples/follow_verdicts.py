@@ -22,11 +22,14 @@ def follow_verdicts(config_file: Path, from_position: int) -> None:
         f"{config['url']}/v1/verdicts/stream?from={from_position}",
         headers={"Authorization": f"Bearer {token}"},
     )
+    cursor = from_position
     with urllib.request.urlopen(request, context=context, timeout=30) as response:
         for event in map(json.loads, response):
+            cursor = event["cursor"]
             if transaction := event.get("transaction"):
                 position, verdicts = transaction["position"], transaction["verdicts"]
-                print(position, verdicts, "resume at", event["cursor"], flush=True)
+                print(position, verdicts, "resume at", cursor, flush=True)
+    raise SystemExit(f"the gateway ended the stream; resume at {cursor}")
 
 
 if __name__ == "__main__":

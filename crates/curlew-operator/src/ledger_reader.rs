@@ -106,7 +106,7 @@ impl LedgerReader {
 
     /// Returns the member called `name`.
     pub fn find_member(&self, name: &str) -> anyhow::Result<MemberId> {
-        let member = self.network().find_member(name);
+        let member = self.network().member_directory().get_id(name);
         if member.is_none() {
             self.session.check_recency()?;
         }

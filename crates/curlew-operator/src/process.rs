@@ -38,10 +38,20 @@ pub fn initialize_logging(default_filter: &str) {
     builder.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
 }
 
-/// Completes at SIGINT, SIGTERM or SIGHUP. From its first poll, they no longer end the process.
+/// Completes at SIGINT, SIGTERM or SIGHUP, for a command that must stop what it has started.
 pub async fn wait_for_signal() -> io::Result<()> {
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let mut streams = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    wait_for_any_signal(&[SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()])
+        .await
+}
+
+/// Completes at SIGINT or SIGTERM. SIGHUP keeps its disposition, so that `nohup` works.
+pub async fn wait_for_interruption() -> io::Result<()> {
+    wait_for_any_signal(&[SignalKind::interrupt(), SignalKind::terminate()]).await
+}
+
+/// From the first poll, the signals of `kinds` no longer end the process.
+async fn wait_for_any_signal(kinds: &[SignalKind]) -> io::Result<()> {
+    let mut streams = kinds.iter().copied().map(signal).collect::<io::Result<Vec<_>>>()?;
     futures::future::select_all(streams.iter_mut().map(|stream| Box::pin(stream.recv()))).await;
     Ok(())
 }

@@ -11,12 +11,12 @@ use curlew_client::api::{
     LatestReaudits, ListingFilter, MAX_PAGE_LENGTH, Transaction, VerdictQuery, VerdictStreamQuery,
 };
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
+use curlew_operator::process::wait_for_interruption;
 use curlew_rules::SettlementDate;
 use futures::{Stream, TryStreamExt};
 
 use self::listing::{Listing, PENDING_DELAY, PageSource};
 use super::arguments::{Source, TargetArguments};
-use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
 use crate::output::{Cell, Format, RowWriter};
 use crate::reaudit_marks::report_marks;
@@ -197,7 +197,7 @@ async fn print_stream(
     format: Format,
 ) -> anyhow::Result<()> {
     let mut writer = TransactionWriter::open_stdout(format)?;
-    let (mut batches, mut signal) = (pin!(batches), pin!(wait_for_signal()));
+    let (mut batches, mut signal) = (pin!(batches), pin!(wait_for_interruption()));
     let mut selection = StreamSelection { filter, pending_positions: BTreeSet::new() };
     let (mut buffer, mut has_warned) = (OrderBuffer::default(), false);
     loop {

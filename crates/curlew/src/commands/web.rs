@@ -54,7 +54,7 @@ pub async fn run_web(arguments: WebArguments, output: Option<Format>) -> anyhow:
         );
         print_link(&page.url, "firm", &name)?;
         return tokio::select! {
-            result = super::wait_for_signal() => Ok(result?),
+            result = curlew_operator::process::wait_for_interruption() => Ok(result?),
             never = page.follow_ledger() => match never {},
         };
     }

@@ -1,13 +1,14 @@
 //! Verdicts are correct and listed in ledger order.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 
 use curlew::cluster::Role;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::disks::list_nodes;
-use crate::harness::{BackgroundProcess, TestCluster, select_columns, wait_until};
+use crate::harness::{BackgroundProcess, EXECUTABLE, TestCluster, select_columns, wait_until};
 
 const LISTING_COLUMNS: [&str; 6] =
     ["position", "member", "well_formed", "counterparty_limit", "sanctions", "policy_version"];
@@ -130,6 +131,28 @@ fn listing_is_in_ledger_order_and_resumes_from_any_position() {
     streamed.retain(|row| row["well_formed"] != "pending");
     streamed.sort_by_key(|row| row["position"].as_u64());
     assert_eq!(streamed, cluster.wait_for_listing(700)[123..]);
+}
+
+#[test]
+fn operators_follower_takes_a_member_in_capitals_and_outlives_a_hangup_under_nohup() {
+    let cluster = TestCluster::start(1);
+    let arguments = "verdicts --follow --member M01 --config cluster/operators/f02.toml";
+    let mut command = Command::new("nohup");
+    command.arg(EXECUTABLE).args(arguments.split(' '));
+    let stream_file = cluster.get_path("stream.txt");
+    let mut follower =
+        BackgroundProcess::spawn(command.current_dir(cluster.get_path("")), &stream_file);
+    for row_count in [1, 2] {
+        cluster.run_command("bench --rate 1 --duration 1 --member m01").expect_success();
+        wait_until("the stream has every payment", || {
+            assert_eq!(follower.0.try_wait().unwrap(), None, "at row_count {row_count}");
+            let text = std::fs::read_to_string(&stream_file).unwrap();
+            let rows = text.lines().filter(|line| line.contains("m01") && line.contains("pass"));
+            (rows.count() >= row_count).then_some(())
+        });
+        kill_process(Pid::from_child(&follower.0), Signal::HUP).unwrap();
+    }
+    assert_eq!(follower.stop_process(Signal::TERM), Some(0));
 }
 
 #[test]
