@@ -285,3 +285,143 @@ fn statement_of_a_night_cycle_keeps_the_date_of_its_balances() {
         assert_eq!(format_days(&file.unwrap()), ["05 500 530"], "{end}");
     }
 }
+
+/// Returns the rows of one statement, which opens with 500. Each date is a day, or a day and a time. Each
+/// entry has an amount of 10, a booking date and, unless that is empty, a value date.
+fn read_dated_statement(
+    [start, end]: [&str; 2],
+    [code, opening_date, closing_date]: [&str; 3],
+    entries: &[[&str; 2]],
+) -> Result<Vec<String>, InputError> {
+    let format_date = |name: &str, date: &str| match date.len() {
+        0 => String::new(),
+        2 => format!("<{name}><Dt>2027-03-{date}</Dt></{name}>"),
+        _ => format!("<{name}><DtTm>2027-03-{date}</DtTm></{name}>"),
+    };
+    let format_dated_balance = |code, date, amount| {
+        format_balance(code, 1, amount).replace(&format_date("Dt", "01"), &format_date("Dt", date))
+    };
+    let mut statement =
+        format!("<FrToDt><FrDtTm>2027-03-{start}</FrDtTm><ToDtTm>2027-03-{end}</ToDtTm></FrToDt>");
+    statement += &format_dated_balance(code, opening_date, 500);
+    statement += &format_dated_balance("CLBD", closing_date, 500 + 10 * entries.len() as u32);
+    for [booking_date, value_date] in entries {
+        let dates = format_date("BookgDt", booking_date) + &format_date("ValDt", value_date);
+        statement += &format_entry(1, 10).replace(&format_date("BookgDt", "01"), &dates);
+    }
+    read_statements(&[statement]).map(|file| format_days(&file))
+}
+
+#[test]
+fn business_day_from_an_evening_in_utc_gives_no_row_for_its_first_date() {
+    for (start, day) in [("03", "04"), ("05", "08")] {
+        let [start_time, end_time] = [start, day].map(|it| format!("{it}T09:00:00Z"));
+        let evening = format!("{start}T10:00:00Z");
+        let read_days = |balances, entries: &[[&str; 2]]| {
+            read_dated_statement([&start_time, &end_time], balances, entries)
+        };
+        let timed_balances = ["OPBD", &start_time, &end_time];
+        for balances in
+            [["OPBD", day, day], ["PRCD", start, day], ["OPBD", start, day], timed_balances]
+        {
+            assert_eq!(read_days(balances, &[[day, day]]).unwrap(), [format!("{day} 500 510")]);
+            let entries = [[&*evening, day], [day, ""]];
+            assert_eq!(read_days(balances, &entries).unwrap(), [format!("{day} 500 520")]);
+            match balances == timed_balances {
+                true => assert_error(read_days(balances, &[]), "period is ambiguous"),
+                false => assert_eq!(read_days(balances, &[]).unwrap(), [format!("{day} 500 500")]),
+            }
+        }
+        let days = read_days(["OPBD", day, day], &[[&evening, ""]]).unwrap();
+        assert_eq!(days, [format!("{day} 500 510")]);
+    }
+}
+
+#[test]
+fn business_day_from_a_midnight_in_utc_gives_no_row_for_its_last_date() {
+    for period in [
+        ["04T05:00:00Z", "05T04:59:59Z"],
+        ["04T05:00:00Z", "05T05:00:00Z"],
+        ["04T04:00:00Z", "05T04:59:59Z"],
+        ["04T05:00:00Z", "05T03:59:59Z"],
+        ["04T08:00:00+01:00", "05T08:00:00+01:00"],
+    ] {
+        for balances in [["OPBD", period[0], period[1]], ["OPBD", "04", "05"]] {
+            for (entries, expected) in [
+                (&[][..], "04 500 500"),
+                (&[["04", "04"]], "04 500 510"),
+                (&[["04", "05"]], "04 500 510"),
+                (&[["04T15:00:00Z", "04"], ["05T02:00:00Z", "04"]], "04 500 520"),
+            ] {
+                let days = read_dated_statement(period, balances, entries).unwrap();
+                assert_eq!(days, [expected], "{period:?} {balances:?} {entries:?}");
+            }
+        }
+    }
+    let period = ["06T05:00:00Z", "09T04:59:59Z"];
+    let days = read_dated_statement(period, ["OPBD", period[0], period[1]], &[["08", "08"]]);
+    assert_eq!(days.unwrap(), ["08 500 510"]);
+}
+
+#[test]
+fn night_cycle_needs_no_value_date() {
+    for (evening, day, end) in
+        [("04", "05", "04T23:59:59"), ("04", "05", "05T00:00:00"), ("05", "08", "05T23:59:59")]
+    {
+        let [start, booking_time] = ["19:30", "22:00"].map(|time| format!("{evening}T{time}:00"));
+        for (entries, closing_balance) in
+            [(&[][..], 500), (&[[&*booking_time, ""]], 510), (&[[evening, day]], 510)]
+        {
+            let days = read_dated_statement([&start, end], ["OPBD", day, day], entries).unwrap();
+            assert_eq!(days, [format!("{day} 500 {closing_balance}")], "{end} {entries:?}");
+        }
+    }
+}
+
+#[test]
+fn night_cycle_may_have_timed_balances() {
+    let period = ["04T19:30:00", "05T00:00:00"];
+    let balances = ["OPBD", period[0], period[1]];
+    for (value_date, expected) in [("05", "05 500 510"), ("04", "04 500 510")] {
+        let days = read_dated_statement(period, balances, &[["04T22:00:00", value_date]]);
+        assert_eq!(days.unwrap(), [expected]);
+    }
+}
+
+#[test]
+fn next_date_of_a_closing_balance_gets_no_row_whatever_the_entries() {
+    for (day, next_day) in [("04", "05"), ("05", "06"), ("05", "08")] {
+        let midnight = format!("{:02}T00:00:00", day.parse::<u8>().unwrap() + 1);
+        for (start, end) in
+            [("00", format!("{day}T23:59:59")), ("08", format!("{day}T18:00:00")), ("00", midnight)]
+        {
+            let start = format!("{day}T{start}:00:00");
+            for (entries, closing_balance) in [(&[][..], 500), (&[[day, next_day]], 510)] {
+                let days = read_dated_statement([&start, &end], ["OPBD", day, next_day], entries);
+                assert_eq!(
+                    days.unwrap(),
+                    [format!("{day} 500 {closing_balance}")],
+                    "{end} {entries:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn one_day_between_timed_balances_is_never_split() {
+    let period = ["04T05:00:00Z", "05T05:00:00Z"];
+    let entries = [["04T15:00:00Z", ""], ["05T02:00:00Z", ""]];
+    let result = read_dated_statement(period, ["OPBD", period[0], period[1]], &entries);
+    assert_error(result, "period is ambiguous");
+}
+
+/// A bank at UTC-5 has the same dates as one at UTC+13 whose day ends at 18:00.
+#[test]
+#[should_panic(expected = "the statement is filed for another day")]
+fn known_issue_statement_in_utc_without_value_dates_is_filed_for_its_business_day() {
+    let period = ["04T05:00:00Z", "05T05:00:00Z"];
+    let days =
+        read_dated_statement(period, ["OPBD", period[0], period[1]], &[["05T02:00:00Z", ""]]);
+    assert_eq!(days.unwrap(), ["04 500 510"], "the statement is filed for another day");
+}

@@ -4,11 +4,14 @@
 //! with the previous statement's, and a business day may start on the previous evening, so the dates
 //! of the balances alone do not give the period. The booked entries do.
 
+mod alignment;
+
 use std::collections::BTreeMap;
 
+use alignment::{Alignment, Boundaries};
 use curlew_rules::{Currency, MAX_BALANCE, SettlementDate};
 use jiff::SignedDuration;
-use jiff::civil::{Date, DateTime, Time, Weekday};
+use jiff::civil::{Date, DateTime, Weekday};
 
 use super::camt053::parse_signed_amount;
 use super::{BalanceRow, IdleDays};
@@ -37,6 +40,8 @@ pub(super) struct EntrySums {
     /// The same if a booking date without a time may be in a night cycle too.
     amounts_by_cycle_date: BTreeMap<Option<SettlementDate>, i128>,
     last_booking_date: Option<SettlementDate>,
+    /// The same if a booking time may be in a time zone that is ahead of its value date's.
+    last_local_date: Option<SettlementDate>,
     currency: Option<Currency>,
     /// The entries have several currencies, or an amount is invalid.
     has_unknown_amount: bool,
@@ -55,6 +60,11 @@ impl EntrySums {
         let date = find_date(entry, &["BookgDt/Dt"]).or(cycle_date);
         let booking_date = find_date(entry, &["BookgDt/DtTm"]).or(date);
         self.last_booking_date = self.last_booking_date.max(booking_date);
+        let local_date =
+            find_date(entry, &["BookgDt/DtTm"]).zip(find_date(entry, &["ValDt/Dt"])).and_then(
+                |(booked, value)| (booked.0.checked_sub(value.0) == Some(1)).then_some(value),
+            );
+        self.last_local_date = self.last_local_date.max(local_date.or(booking_date));
         let sum = self.amounts_by_date.entry(date).or_default();
         let cycle_sum = self.amounts_by_cycle_date.entry(cycle_date).or_default();
         match parse_signed_amount(entry) {
@@ -87,6 +97,15 @@ impl EntrySums {
 
     fn has_date(&self, date: SettlementDate) -> bool {
         self.amounts_by_date.contains_key(&Some(date))
+    }
+
+    fn has_cycle_date(&self, date: SettlementDate) -> bool {
+        self.amounts_by_cycle_date.contains_key(&Some(date))
+    }
+
+    /// Whether there is no entry, and the balances of `row` are equal.
+    fn is_idle(&self, row: &BalanceRow) -> bool {
+        self.amounts_by_date.is_empty() && row.balances[0] == row.balances[1]
     }
 
     /// Returns the sums by business day of a `period` of several dates. It covers only the end of its
@@ -139,30 +158,11 @@ fn find_time(parent: &Element, path: &str) -> Option<DateTime> {
     parent.get_text(path).trim_end_matches('Z').replace("T24:00:00", "T23:59:59").parse().ok()
 }
 
-/// Returns the last day that `statement` covers. That precedes the `closing_date` of its `closing`
-/// balance if the period has ended by the start of that date, and nothing is booked on it.
-fn find_last_date(
-    statement: &Element,
-    closing: &Element,
-    entries: &EntrySums,
-    closing_date: SettlementDate,
-) -> SettlementDate {
-    let previous_date = SettlementDate(closing_date.0.saturating_sub(1));
-    let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"].map(|path| find_time(statement, path));
-    let Some((start, end)) = start.zip(end).filter(|(start, end)| start < end) else {
-        return closing_date;
-    };
-    let expected_end_date = if end.time() == Time::MIN { closing_date } else { previous_date };
-    let has_ended = find_date(statement, &["FrToDt/ToDtTm"]) == Some(expected_end_date);
-    let may_be_night_cycle = entries.amounts_by_cycle_date.contains_key(&Some(closing_date))
-        && end.duration_since(start) < SignedDuration::from_hours(12);
-    // Some banks write the last day of a period with the time 00:00, so the period alone is no proof.
-    let is_confirmed = match entries.last_booking_date {
-        Some(date) if date > previous_date => false,
-        Some(date) if date == previous_date && !may_be_night_cycle => true,
-        _ => find_time(closing, "Dt/DtTm").is_some_and(|time| time.hour() < FIRST_MIDNIGHT_HOUR),
-    };
-    if has_ended && is_confirmed { previous_date } else { closing_date }
+/// Returns the start and the end of the `FrToDt` of `statement`.
+fn find_period_ends(statement: &Element) -> Option<[(SettlementDate, DateTime); 2]> {
+    let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"]
+        .map(|path| find_date(statement, &[path]).zip(find_time(statement, path)));
+    Some([start?, end?])
 }
 
 /// The `FrToDt` of a statement.
@@ -174,11 +174,16 @@ struct Period {
 
 impl Period {
     /// Ignores a period that does not contain `closing_date`.
-    fn from_statement(statement: &Element, closing_date: SettlementDate) -> Option<Self> {
-        let [start, end] = ["FrToDt/FrDtTm", "FrToDt/ToDtTm"]
-            .map(|path| find_date(statement, &[path]).zip(find_time(statement, path)));
-        let ((first_date, start), (last_date, end)) = (start?, end?);
-        let start_hour = start.hour();
+    fn from_statement(
+        statement: &Element,
+        closing_date: SettlementDate,
+        alignment: Alignment,
+    ) -> Option<Self> {
+        let [(first_date, start), (last_date, end)] = find_period_ends(statement)?;
+        let start_hour = match alignment {
+            Alignment::StartsInEvening => FIRST_EVENING_HOUR,
+            _ => start.hour(),
+        };
         let mut period = Self { first_date, start_hour, is_one_day: false };
         let is_afternoon_start = first_date < closing_date && start_hour < FIRST_EVENING_HOUR;
         let max_duration =
@@ -203,10 +208,6 @@ pub(super) fn split_into_days(
     row: BalanceRow,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<BalanceRow>, InputError> {
-    let closing_date = find_last_date(statement, closing, entries, row.date);
-    let entries = entries.merge_dates(row.date, closing_date);
-    let (line, row) = (row.line, BalanceRow { date: closing_date, ..row });
-    let period = Period::from_statement(statement, closing_date);
     let build_ambiguity_error = |date| {
         let cause = format!(
             "the statement's period is ambiguous: it may or may not include the business day \
@@ -214,6 +215,16 @@ pub(super) fn split_into_days(
         );
         Err(statement.build_error("Stmt", cause))
     };
+    let alignment = Boundaries::from_statement(statement, [opening, closing], entries, &row)
+        .map_or(Alignment::AsWritten, |boundaries| boundaries.find_alignment());
+    let (closing_date, entries) = match alignment {
+        Alignment::AsWritten | Alignment::StartsInEvening => (row.date, entries.clone()),
+        Alignment::EndsOn(date) => (date, entries.merge_dates(row.date, date)),
+        Alignment::NightCycle(date) => (row.date, entries.merge_dates(date, row.date)),
+        Alignment::Ambiguous(date) => return build_ambiguity_error(date),
+    };
+    let (line, row) = (row.line, BalanceRow { date: closing_date, ..row });
+    let period = Period::from_statement(statement, closing_date, alignment);
     let entries = &match &period {
         Some(period)
             if !period.is_one_day
@@ -234,7 +245,7 @@ pub(super) fn split_into_days(
     let is_itemized = entries.reconcile_balances(&row) == Some(true)
         && !entries.amounts_by_date.contains_key(&None);
     let has_other_dates = entry_dates().any(|date| date != closing_date);
-    let is_unchanged = entries.amounts_by_date.is_empty() && row.balances[0] == row.balances[1];
+    let is_unchanged = entries.is_idle(&row);
 
     // An opening balance with an earlier date may be that of the end of that day.
     let first_covered_date =

@@ -1,0 +1,32 @@
+# A camt.053 filed a date that it covered only in part
+
+**Found by** a model tester of the clients. The idle day was a lead of a model tester of [an earlier fix](bug-statement-of-the-next-day.md).
+
+Each case replaced the true statement of an adjacent day, whose `daily_conservation` then failed.
+
+| statement | cause |
+| --- | --- |
+| 09:00Z to 09:00Z, from Tokyo | A start before 11:00 always counted as that date's business day. |
+| 05:00Z to 04:59:59Z, from New York | The closing date moved only if the period ended by 00:00. |
+| a night cycle without value dates, or with a `CLBD` at 00:00 | Only a value date showed a night cycle, and the time of the balance overruled it. |
+| 08:00 to 18:00, with an entry of the next value date | Any period of under 12 hours could be a night cycle. |
+| an idle day whose `CLBD` has the next date | Only an entry or a time confirmed the end of the period. |
+
+**Fix.** `period/alignment.rs` decides once which date at either end is no business day, from the period, the dates of both balances and the entries.
+
+**Tests.** The 6 tests after `read_dated_statement` in `statement_periods.rs` failed without the fix. The 4 cases of the tester's script pass on processes, and so do the earlier cases `evening` and `utc`, which passed before too.
+
+**Measurement.** A generator combined 6 time zones, 7 business hours, UTC or local times, and styles of balance and entry dates, with equal weights however unusual, into 48,048 statements of one day.
+
+| rows | before | after |
+| --- | --- | --- |
+| only the true day | 31,586 | 40,632 |
+| an error | 1,842 | 1,834 |
+| another day | 14,620 | 5,582 |
+
+Every statement that was right stays right.
+
+**Cost.** 174 statements that gave another day are now refused, and 92 that were refused now give another day. In 90 of those, both balances and every value date name that day.
+
+**Open.** The rest have a `CLBD` with the next date and no time, booking times without value dates, or a day that starts in an American morning and is written in UTC. Many equal a true statement from another time zone,
+as in `known_issue_statement_in_utc_without_value_dates_is_filed_for_its_business_day`. A comparison with the member's totals at submission could decide them, and was not tried.
