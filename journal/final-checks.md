@@ -11,5 +11,5 @@ They ran at the same time on one machine, with a test build, at load averages of
 The promise check decides nothing about privacy, liars, input files, write-offs, retention, clocks, upgrades or the web page.
 
 A model tester of the last screening fix found that a plain list's `Abdul Karim Al Plover` misses `Al Plover, Abdul`, and `Ivo Karl West` misses `Ivo West`.
-By its reading, `attach_particles` joins the given name to the middle name, and `may_be_person` allows a generic family name only before a comma. No fix was tried.
-It also left a lead: a re-audit of a payment of release 0.2.0 to an exempted name of 11 capitals may fail despite the exemption.
+That is [fixed](bug-person-with-ambiguous-name-part.md).
+Its lead about the re-audit of an exempted name of 11 capitals is [confirmed](bug-exemption-in-reaudit.md).

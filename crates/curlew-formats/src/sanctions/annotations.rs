@@ -54,6 +54,15 @@ static INVERTED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\S*\d\S*\s+)?(\p{L}[^\d,:;(]*),\s*(\p{L}[^\d,;\[]*)").expect("valid pattern")
 });
 
+/// A word with a short number, such as `Tech24`, `4Finance` or `Web3Pay`. Only a capitalized word may
+/// have punctuation, since `ACCT-17` is an identifier.
+static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let (word, number) = (r"\p{Lu}\p{Ll}{2}\p{L}*", r"[1-9]\d{0,3}");
+    let letters = r"(?:\p{Lu}|\p{Ll}\p{Lu})\p{L}{2,}";
+    let shapes = format!(r"{word}[-.]?{number}\p{{L}}*|\p{{Lu}}{{4,}}{number}|{number}{letters}");
+    Regex::new(&format!("^(?:{shapes})$")).expect("valid pattern")
+});
+
 /// A shorter word before a name is an item number and no identifier.
 const MIN_CODE_LENGTH: usize = 6;
 
@@ -190,7 +199,8 @@ fn find_name_before_remark(text: &str) -> Option<(&str, &str)> {
             && has_business_term(next_part)
             && !is_distinctive_name(next_part)
             && is_incomplete_name(next_part);
-        let has_words = name.contains(' ') && name.split_whitespace().any(is_word);
+        let has_words =
+            name.contains(' ') && (is_word(name) || name.split_whitespace().any(is_word));
         let next_word = text[remark.start()..].split_whitespace().next().unwrap_or_default();
         let is_single_value = !name.contains(' ')
             && (is_word(name) || name.len() >= MIN_CODE_LENGTH)
@@ -345,6 +355,11 @@ fn is_capitalized(word: &str) -> bool {
 
 fn trim_word(word: &str) -> &str {
     word.trim_matches(|character: char| !character.is_alphanumeric())
+}
+
+/// Whether `text` may be a company's name of one word, although it has a digit.
+pub(super) fn is_numbered_name(text: &str) -> bool {
+    NUMBERED_NAME.is_match(text) && classify_identifier(&text.to_ascii_uppercase()).is_none()
 }
 
 /// Whether `text` has at least 3 letters and no digit.

@@ -7,9 +7,9 @@ use curlew_rules::{
     has_business_term, is_screened,
 };
 
-use super::annotations::{LineValues, is_word, split_line};
+use super::annotations::{LineValues, is_numbered_name, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
-use super::persons::is_family_name;
+use super::persons::{ends_with_family_name, is_family_name};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
@@ -70,16 +70,18 @@ impl ListBuilder {
             if values.contains(value) || !is_family_name(value, text) {
                 self.add_identifier(entry_index, value);
             }
-            // The words of `Li, Yi` are too short for `is_word`.
-            let is_inverted = value.contains(',') && !value.contains(char::is_numeric);
-            let has_word =
-                is_inverted || !value.is_ascii() || value.split_whitespace().any(is_word);
+            // The words of `Li, Yi` and `Bo Yi Xu` are too short for `is_word`.
+            let is_phrase = value.contains([',', ' ']) && !value.contains(char::is_numeric);
+            let has_word = is_phrase || !value.is_ascii() || value.split_whitespace().any(is_word);
             // One word beside a number is its prefix, unless it is a legal form.
             let is_code = value.split_whitespace().any(is_number)
                 && value.split_whitespace().filter(|word| is_word(word)).count() < 2
                 && !has_business_term(value);
-            if has_word && !is_code {
+            if (has_word && !is_code) || is_numbered_name(value) {
                 self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Unknown));
+                if ends_with_family_name(value) {
+                    self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Person));
+                }
             }
         }
         self.check_length()

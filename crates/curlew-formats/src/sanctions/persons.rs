@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use curlew_rules::has_business_term;
+use curlew_rules::{has_business_term, is_incomplete_name};
 use regex::Regex;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -54,6 +54,17 @@ pub(super) fn parse_given_names(text: &str) -> Option<Vec<String>> {
         }
     };
     (is_person && !HOMONYMS.contains(&*words.join("_")) && !is_institution(text)).then_some(words)
+}
+
+/// Whether `name` is several known given names and one word, which is then a family name even if it is
+/// a business term. Of the legal forms, only one like `Sa` or `Co` can be.
+pub(super) fn ends_with_family_name(name: &str) -> bool {
+    name.rsplit_once(' ').is_some_and(|(given_names, last_word)| {
+        let is_short_word =
+            last_word.chars().count() == 2 && last_word.ends_with(char::is_lowercase);
+        (is_short_word || !is_incomplete_name(last_word))
+            && parse_given_names(given_names).is_some_and(|names| names.len() > 1)
+    })
 }
 
 /// Whether `value`, a word of `line` with the syntax of a BIC, is a person's family name.

@@ -447,6 +447,28 @@ fn exemption_of_a_name_does_not_clear_its_first_8_letters() {
     }
 }
 
+/// Returns whether the exemptions `text` clear `party` in an identifier field of release 0.2.0.
+fn is_stored_identifier_cleared(party: &str, text: &str) -> bool {
+    let mut list = read_list(party).unwrap();
+    list.remove_keys(&read_exemptions(write_file(text)).unwrap());
+    let party_keys = curlew_rules::PartyKeys::derive(party, curlew_rules::PartyKind::Identifier);
+    !party_keys.keys().iter().any(|key| list.keys().contains(key))
+}
+
+#[test]
+fn exemption_of_the_first_8_letters_clears_a_stored_identifier() {
+    assert!(is_stored_identifier_cleared("ALI HASANOVA", "ALI HASANOVA\nALIHASAN"));
+    assert!(is_stored_identifier_cleared("XEVLFRPPKST", "XEVLFRPPKST\nXEVLFRPP"));
+}
+
+/// The stored payment has the only key of `Ali Hasan`, whom the exemption must not clear.
+#[test]
+#[should_panic(expected = "the stored payment has a listed key")]
+fn known_issue_exemption_of_11_letters_clears_a_stored_identifier() {
+    let is_cleared = is_stored_identifier_cleared("ALI HASANOVA", "ALI HASANOVA");
+    assert!(is_cleared, "the stored payment has a listed key");
+}
+
 #[test]
 fn name_with_a_digit_may_have_a_comma_before_its_legal_form() {
     assert_matches(
@@ -460,8 +482,7 @@ fn name_with_a_digit_may_have_a_comma_before_its_legal_form() {
 }
 
 #[test]
-#[should_panic(expected = "the short name has no entry")]
-fn known_issue_person_with_a_generic_family_name_matches_without_the_middle_name() {
+fn person_with_a_generic_family_name_matches_without_the_middle_name() {
     let list = read_list("Ivo Karl West").unwrap();
     assert!(list.find_entry("Ivo West").is_some(), "the short name has no entry");
 }

@@ -123,3 +123,98 @@ fn middle_initials_match_with_the_family_name_first() {
     let list = read_list("Ivo Karl Anton Plover").unwrap();
     assert_matches(&list, "Plover, Ivo K.|PLOVER IVO K A", "Plover, Ivo B.");
 }
+
+/// Asserts that each layout of a listed person matches each documented variant.
+#[track_caller]
+fn assert_person_variants(first: &str, middle: &str, family: &str) {
+    let initial = &middle[..1];
+    let listed = format!(
+        "{first} {family}|{family}, {first}|{first} {initial}. {family}|\
+         {family}, {first} {initial}.|{family}, {first} {middle}"
+    );
+    let name = format!("{first} {middle} {family}");
+    let inverted = format!("{family}, {first} {middle}");
+    let decorated = [format!("Dr. {name}"), format!("{name} Jr."), format!("{name}, DOB 1970")];
+    for line in [name.to_uppercase(), name, inverted].into_iter().chain(decorated) {
+        let list = read_list(&line).unwrap();
+        for query in listed.split('|') {
+            assert!(list.find_entry(query).is_some(), "{query} passes {line}");
+        }
+        assert_matches(&list, &listed, &format!("{first} Otto {family}|Otto {family}"));
+    }
+}
+
+#[test]
+fn given_name_may_be_a_particle_or_a_title() {
+    for family in ["Plover", "Al Plover", "van der Avocet", "de la Dunlin"] {
+        for first in ["Ivo", "Abdul", "Ben", "Al", "Imam", "Major"] {
+            for middle in ["Karl", "Ben", "Abu"] {
+                assert_person_variants(first, middle, family);
+            }
+        }
+    }
+    assert_matches(&read_list("Ben van der Avocet").unwrap(), "van der Avocet, Ben", "");
+    let list = read_list("Avocet, Ben Karl van der\nDunlin, Ivo Ben de la").unwrap();
+    assert_matches(&list, "Ben van der Avocet|Ben K. van der Avocet|Ivo B. de la Dunlin", "");
+    let list = read_ofac_entries(&[("Individual", "Abdul Karim Al Plover", "")]);
+    assert_matches(&list, "Al Plover, Abdul", "Al Plover, Karim");
+}
+
+#[test]
+fn any_part_of_a_name_may_be_a_business_term() {
+    for term in ["West", "Islam", "Power", "Marine", "Steel", "Sue", "Ngo", "Vos"] {
+        assert_person_variants(term, "Qusai", "Plover");
+        assert_person_variants("Qusai", term, "Plover");
+        assert_person_variants("Qusai", "Karl", term);
+        assert_person_variants("Qusai", "Karl", &format!("de {term}"));
+    }
+    assert_person_variants("Islam", "Karl", "Çelik");
+}
+
+#[test]
+fn word_after_known_given_names_is_a_family_name() {
+    let list = read_list("Ivo Karl Bank\nAnna Greta Sa\nOTTO K. WORKS").unwrap();
+    assert_matches(&list, "Ivo Bank|Bank, Ivo K.|Anna Sa|Otto Works", "Karl Bank");
+    let list = read_list(
+        "Stilt Plover Bank\nIvo Dunlin Bank\nIvo Karl Ltd\nAnna Greta SA\nNorth West Power",
+    );
+    assert_matches(&list.unwrap(), "", "Stilt Bank|Ivo Bank|Ivo Ltd|Anna SA|North Power");
+}
+
+#[test]
+fn short_words_and_bare_initials_are_parts_of_a_name() {
+    assert_person_variants("Bo", "Yi", "Xu");
+    for line in ["Ivo K Plover", "IVO K PLOVER", "IVO K. PLOVER", "PLOVER Ivo K"] {
+        assert_matches(&read_list(line).unwrap(), "Ivo Plover|Plover, Ivo K.", "");
+    }
+}
+
+#[test]
+fn family_name_is_found_in_any_letter_case() {
+    for line in ["IVO KARL McPLOVER", "Ivo Karl McPLOVER", "Ivo كارل McPlover"] {
+        assert_matches(&read_list(line).unwrap(), "Ivo McPlover|McPlover, Ivo", "Karl McPlover");
+    }
+}
+
+#[test]
+fn generational_suffix_is_no_family_name() {
+    for suffix in [" III", ", III", " Sr.", " Snr"] {
+        let list = read_list(&format!("Ivo Karl Plover{suffix}")).unwrap();
+        let listed = format!("Ivo Plover|Plover, Ivo|Ivo Plover{suffix}|Ivo K. Plover{suffix}");
+        assert_matches(&list, &listed, "Karl Plover|Ivo Plover IV");
+    }
+    assert_matches(&read_list("Plover III, Ivo Karl").unwrap(), "Ivo Plover", "");
+    assert_matches(&read_list("Avocet Star III").unwrap(), "", "Avocet Star");
+}
+
+#[test]
+fn name_of_one_word_with_a_number_matches_with_a_legal_form() {
+    for name in ["Tech24", "Pay24", "AVOCETPAY24", "Avocet-2000", "Web3Pay", "4Avocet", "1xPay"] {
+        let list = read_list(name).unwrap();
+        assert_matches(&list, &format!("{name}|{name} GmbH|LLC {name}"), "Tech25 GmbH|Avocet LLC");
+    }
+    for identifier in ["ACCT-17", "PAYER0017", "AB1234", "XBLKGB22"] {
+        assert_matches(&read_list(identifier).unwrap(), identifier, &format!("{identifier}9 Ltd"));
+        assert!(read_list(identifier).unwrap().keys().len() <= 2, "{identifier}");
+    }
+}

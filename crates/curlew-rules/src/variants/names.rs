@@ -4,7 +4,9 @@
 //! [`derive_reduced_key`]. What a payment omits cannot be restored, so the list omits it too:
 //! [`derive_listed_keys`].
 
-use super::tables::Family;
+use std::collections::BTreeSet;
+
+use super::tables::{Family, TABLES};
 use super::words::{LegalForm, Words};
 use crate::ScreeningKey;
 use crate::normalization::NormalizedText;
@@ -28,6 +30,12 @@ const PATRONYMIC_ENDINGS: [&str; 4] = ["VICH", "VNA", "ВИЧ", "ВНА"];
 const PARTICLES: &str = "AB ABD ABDUL ABO ABOU ABU AD AF AG AIT AL AN AP AR AS ASH AT AZ BEN BIN \
     BINT BINTE BINTI DA DAL DALLA DAS DE DEGLI DEI DEL DELLA DELLE DEN DER DES DI DO DOS DU EL I IBN \
     IN LA LAS LE LO LOS MAC MC OULD TEN TER UL UR VAN VOM VON Y ZU";
+
+/// The generational suffixes that are no salutation.
+const GENERATIONS: [&str; 6] = ["II", "III", "IV", "JNR", "SNR", "SR"];
+
+/// Bounds the titles, and the particles, of one name that are also read as given names.
+const MAX_AMBIGUOUS_WORD_COUNT: usize = 4;
 
 /// What a list declares the bearer of a name to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -226,20 +234,25 @@ fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
     }
 }
 
-/// Whether `name` has no business term other than particles, initials, titles and a family name of one
-/// word, as in `West, Jane`.
+/// Whether `name` has no business term other than particles, initials, titles, terms that are also
+/// personal names, as in `Jane West`, and a family name of one word, as in `Bank, Jane`.
 fn may_be_person(name: &str) -> bool {
+    let all_words = Words::new(name);
+    let is_generic = all_words.count_generic_words() == all_words.word_count();
+    let is_personal_name = |word: &[u8]| !is_generic && TABLES.personal_names.contains(word);
     let remove_particles = |text| Words::new(text).filter(|_, word| !is_particle(word));
     let is_personal = |text: &str| {
         let words = Words::new(text);
         // At either end of a name without a comma, `AG` is a legal form.
         let is_name_part = |(indices, _): &LegalForm| {
-            let mut form = words.iter().take(indices.end).skip(indices.start);
-            (indices.start > 0 || name.contains(','))
-                && indices.end < words.word_count()
-                && form.all(|word| is_particle(word) || (word.len() == 1 && indices.start > 0))
+            let iter_form = || words.iter().take(indices.end).skip(indices.start);
+            let is_inner =
+                (indices.start > 0 || name.contains(',')) && indices.end < words.word_count();
+            let is_affix = |word| is_particle(word) || (word.len() == 1 && indices.start > 0);
+            (is_inner && iter_form().all(is_affix)) || iter_form().all(is_personal_name)
         };
-        words.filter(|_, word| !is_particle(word)).count_generic_words() == 0
+        let other_words = words.filter(|_, word| !is_particle(word) && !is_personal_name(word));
+        other_words.count_generic_words() == 0
             && words.find_legal_forms(false).iter().all(is_name_part)
     };
     is_personal(name)
@@ -258,43 +271,79 @@ fn is_particle(normalized_word: &[u8]) -> bool {
 
 /// Returns `name` as written, without its titles.
 fn remove_title_words(name: &str) -> String {
-    let untitled = Words::new(name).remove_titles().remove_salutations();
+    retain_words(name, &Words::new(name).remove_titles().remove_salutations())
+}
+
+/// Returns `name` as written, without the parts that have none of `kept_words`.
+fn retain_words(name: &str, kept_words: &Words) -> String {
     let is_name_part =
-        |part: &&str| Words::new(part).iter().any(|word| untitled.iter().any(|it| it == word));
+        |part: &&str| Words::new(part).iter().any(|word| kept_words.iter().any(|it| it == word));
     let parts = name.split(',').map(|it| join_words(it.split_whitespace().filter(is_name_part)));
     Vec::from_iter(parts.filter(|part| !part.is_empty())).join(", ")
 }
 
 /// Returns `name` with each particle in capitals, joined by a hyphen to the word that it belongs to:
-/// `VAN-DER-Doe, Jane` for `van der Doe, Jane` and for `Doe, Jane van der`.
-fn attach_particles(name: &str) -> String {
-    let is_particle_word = |word: &str| is_particle(Words::new(word).as_bytes());
-    let is_prefix = |word: &str| is_particle_word(word) && !word.ends_with([',', '.']);
-    let mut words = Vec::from_iter(name.split_whitespace());
+/// `VAN-DER-Doe, Jane` for `van der Doe, Jane` and for `Doe, Jane van der`. The first `skipped_count`
+/// particles stay separate words, as the given name in `Ben van der Doe` must.
+fn attach_particles(name: &str, skipped_count: usize) -> String {
+    let mut particle_count = 0;
+    let mut words = Vec::from_iter(name.split_whitespace().map(|word| {
+        let is_prefix = is_particle(Words::new(word).as_bytes()) && !word.ends_with([',', '.']);
+        particle_count += usize::from(is_prefix);
+        (word, is_prefix && particle_count > skipped_count)
+    }));
     if name.contains(',') {
-        let trailing_count = words.iter().rev().take_while(|word| is_prefix(word)).count();
+        let trailing_count = words.iter().rev().take_while(|(_, is_prefix)| *is_prefix).count();
         words.rotate_right(trailing_count);
     }
-    let last_word = words.pop().unwrap_or_default();
-    let format_word = |word: &str| match is_prefix(word) {
+    let (last_word, _) = words.pop().unwrap_or_default();
+    let format_word = |(word, is_prefix): (&str, bool)| match is_prefix {
         true => format!("{}-", word.to_uppercase()),
         false => format!("{word} "),
     };
     String::from_iter(words.into_iter().map(format_word)) + last_word
 }
 
-/// Adds the variants of `name` as written, without its titles, and with its particles attached, since a
-/// title or a particle may also be a given name. Adds `name` truncated after a title too.
+/// Returns `name` from each of its leading titles on, since `Imam` in `Dr. Imam Karl Doe`
+/// may be a given name. Omits the salutations after it.
+fn list_titled_readings(name: &str) -> Vec<String> {
+    let words = Words::new(name);
+    let title_count = words.word_count() - words.remove_titles().word_count();
+    let suffixes = std::iter::successors(Some(name), |text| Some(text.split_once(' ')?.1));
+    let starts_with_title =
+        |text: &&str| Words::new(text).word_count() + title_count > words.word_count();
+    let readings = suffixes.take_while(starts_with_title).take(MAX_AMBIGUOUS_WORD_COUNT);
+    readings.map(|text| retain_words(text, &Words::new(text).remove_salutations())).collect()
+}
+
+/// Returns `name` without its generational suffix, and with that suffix joined to the family name.
+fn list_generation_readings(name: &str) -> Vec<String> {
+    let is_generation = |word: &[u8]| GENERATIONS.iter().any(|it| it.as_bytes() == word);
+    let words = Words::new(name).filter(|index, word| index == 0 || !is_generation(word));
+    let joined = (name.rsplit_once(' '))
+        .filter(|(_, suffix)| is_generation(Words::new(suffix).as_bytes()))
+        .map(|(rest, suffix)| {
+            format!("{}-{}", rest.trim_end_matches(','), suffix.trim_end_matches('.'))
+        });
+    joined.into_iter().chain([retain_words(name, &words)]).collect()
+}
+
+/// Adds the variants of `name` with and without its titles, and with its particles separate and
+/// attached, since a title or a particle may also be a given name. Adds `name` truncated after a title
+/// too.
 fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     // One title of each length.
     for title in ["MR", "MRS", "PROF", "PROF."] {
         add_reduced_line(&format!("{title} {name}"), keys);
     }
+    let mut readings = BTreeSet::from([name.to_owned()]);
     let untitled = remove_title_words(name);
-    let attached = attach_particles(&untitled);
-    let mut readings = vec![name, &untitled, &attached];
-    readings.dedup();
-    readings.into_iter().for_each(|reading| add_name_parts(reading, keys));
+    let texts = [list_titled_readings(name), list_generation_readings(&untitled), vec![untitled]];
+    for text in texts.into_iter().flatten() {
+        readings.extend((0..=MAX_AMBIGUOUS_WORD_COUNT).map(|count| attach_particles(&text, count)));
+        readings.insert(text);
+    }
+    readings.iter().for_each(|reading| add_name_parts(reading, keys));
 }
 
 /// Adds a person's `name` in both orders: with all, all but one and none of its middle names, and with
@@ -335,9 +384,18 @@ fn split_person_name(name: &str) -> (Vec<&str>, String) {
     if let Some((family_name, given_names)) = name.split_once(',') {
         return (given_names.split_whitespace().collect(), family_name.to_owned());
     }
-    let (given_names, capitals): (Vec<_>, Vec<_>) = (name.split_whitespace())
-        .partition(|word| word.contains(char::is_lowercase) || word.ends_with('.'));
-    if !given_names.is_empty() && !capitals.is_empty() {
+    let is_in_capitals = |word: &&str| {
+        word.contains(char::is_uppercase)
+            && !word.contains(char::is_lowercase)
+            && !word.ends_with('.')
+            && word.chars().count() > 1
+    };
+    let (capitals, given_names): (Vec<_>, Vec<_>) =
+        name.split_whitespace().partition(is_in_capitals);
+    // A name in capitals may have a prefix in lower case, as in `McDOE`.
+    let has_lowercase_ending =
+        |word: &&str| word.chars().rfind(|it| it.is_alphabetic()).is_some_and(char::is_lowercase);
+    if given_names.iter().any(has_lowercase_ending) && !capitals.is_empty() {
         return (given_names, capitals.join(" "));
     }
     let mut words: Vec<_> = name.split_whitespace().collect();

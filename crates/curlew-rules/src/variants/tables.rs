@@ -58,11 +58,14 @@ pub(super) struct Tables {
     pub(super) salutations: Terms<()>,
     pub(super) prefixes: Terms<()>,
     pub(super) generic_words: HashSet<Vec<u8>>,
+    /// The generic words and legal forms that are also given or family names.
+    pub(super) personal_names: HashSet<Vec<u8>>,
 }
 
 pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
     let (mut forms, mut titles, mut prefixes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut salutations, mut generic_words) = (BTreeMap::new(), HashSet::new());
+    let mut personal_names = HashSet::new();
     for line in SOURCES.iter().flat_map(|source| source.lines()) {
         let (class, terms) = line.split_once(':').expect("a table line has a class");
         let terms = (terms.split('|'))
@@ -79,12 +82,20 @@ pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
             "salutation" => salutations.extend(terms.map(|term| (term, ()))),
             "prefix" => prefixes.extend(terms.map(|term| (term, ()))),
             "generic" => generic_words.extend(terms),
+            "personal" => personal_names.extend(terms),
             _ => panic!("table class {class} is unknown"),
         }
     }
     titles.extend(salutations.clone());
     let [titles, salutations, prefixes] = [titles, salutations, prefixes].map(Terms);
-    Tables { legal_forms: Terms(forms), titles, salutations, prefixes, generic_words }
+    Tables {
+        legal_forms: Terms(forms),
+        titles,
+        salutations,
+        prefixes,
+        generic_words,
+        personal_names,
+    }
 });
 
 /// The Greek and Cyrillic capitals, each with the Latin capital that has its skeleton (Unicode
