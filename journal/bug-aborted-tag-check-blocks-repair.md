@@ -16,7 +16,7 @@ One liar cannot change such a row, and with 2 it has only 3 honest shares. A row
 `two_liars_that_abort_tag_checks_change_no_row_whose_other_holders_are_only_down` fails if further holders are ignored. The simulator's check of `unverified` moves now allows this case.
 
 **Cost.** The simulated repair takes about 80 s, and 340 s with 8 auditors. The mark is permanent, so a liar among 7 firms can mark honest payments that have lost 2 holders, and their later moves from 5 holders skip the tag check.
-Three aborts of one range by crashes do the same. One post and three fields of the ledger's state are new.
+Three aborts of one range by crashes did the same, until the aborts got [a least duration](bug-restart-lets-liar-mark-rows.md). One post and three fields of the ledger's state are new.
 
 ## Open: the liar also falsifies or withholds its old share
 

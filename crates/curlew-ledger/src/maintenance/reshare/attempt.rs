@@ -338,19 +338,25 @@ impl Attempt {
     ///
     /// Any new holder can prevent that check, and among 7 firms a lying one always has a seat. One liar cannot
     /// change 5 values on a cubic, and 2 leave a row without a further holder only 3 honest shares in any case.
-    fn record_abort(&mut self, context: &Context<'_>, inconclusive: &PositionSet) -> PositionSet {
+    fn record_abort(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        inconclusive: &PositionSet,
+    ) -> PositionSet {
         let reported = self.list_reported(context, &self.rows_without_further_holder, |set| set);
         let positions = reported.subtract(&reported.subtract(inconclusive));
         let is_counted = !positions.is_empty() && !context.is_congested();
         let Some(abort_limit) = self.assignment.abort_limit.filter(|_| is_counted) else {
             return PositionSet::default();
         };
-        self.task.details.abort_count += 1;
-        if self.task.details.abort_count >= abort_limit {
-            positions
-        } else {
-            PositionSet::default()
-        }
+        let is_down =
+            |&id: &AuditorId| context.is_unresponsive(id) || context.jobs.has_left(job, id);
+        let has_outage =
+            self.assignment.has_outage || self.assignment.participants.iter().any(is_down);
+        let aborts = &mut self.task.details.aborts;
+        aborts.record_abort(context.now.confirmed_ms, has_outage);
+        if aborts.has_timed_out(abort_limit) { positions } else { PositionSet::default() }
     }
 
     fn commit_rows(
@@ -372,7 +378,7 @@ impl Attempt {
             false => conflicting.clone(),
         };
         let inconclusive = tagged.subtract(&passed).subtract(&failed_tags).subtract(&conflicting);
-        let uncheckable = self.record_abort(context, &inconclusive);
+        let uncheckable = self.record_abort(context, job, &inconclusive);
         let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
         let unforced = positions.subtract(&unchecked).subtract(&markable).subtract(&uncheckable);
         let forced = positions.subtract(&unforced).subtract(&passed);

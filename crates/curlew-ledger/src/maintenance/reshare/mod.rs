@@ -5,6 +5,7 @@
 //! therefore count the new holders' acknowledgements without knowing the old committee, which only
 //! the holders remember.
 
+mod aborts;
 mod attempt;
 mod campaign;
 mod deferral;

@@ -55,6 +55,9 @@ pub(super) struct Assignment {
     /// The result of [`get_abort_limit`].
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) abort_limit: Option<u32>,
+    /// Whether an active auditor has posted no claim, or a link between two claimants is broken.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) has_outage: bool,
     /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) needs_census: bool,
@@ -161,6 +164,8 @@ impl Planner {
         let cover = self.select_cover(context, task, &claims, &links);
         let receivers = self.select_receivers(context, task, &claims, suspects, (&links, &cover));
         let abort_limit = get_abort_limit(context, &claims);
+        let has_outage = !links.is_empty()
+            || network.auditors().any(|id| is_active(context, id) && !claims.contains_key(&id));
         // Most rows move without omitting a holder, which weakens their check.
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
         // Before the first attempt, the evidence is against a firm's suspects only.
@@ -186,7 +191,7 @@ impl Planner {
         let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
             return (assignment, None);
         };
-        assignment.abort_limit = abort_limit;
+        (assignment.abort_limit, assignment.has_outage) = (abort_limit, has_outage);
         assignment.excluded = network.auditors().filter(|id| !receivers.contains(id)).collect();
         let is_participant = |id: &_| claims.contains_key(id) || receivers.contains(id);
         assignment.participants = network.auditors().filter(is_participant).collect();

@@ -10,6 +10,7 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::RepairMode;
 use serde::{Deserialize, Serialize};
 
+use super::aborts::AbortHistory;
 use super::campaign::Progress;
 use crate::maintenance::driver::{Backoff, RangeTask, TaskDetails};
 
@@ -105,10 +106,8 @@ pub(super) struct ReshareDetails {
     /// The sum of [`Progress::named_firms`] over all attempts since `first_failure_ms`.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     report_counts: BTreeMap<FirmId, u64>,
-    /// The attempts in which only 7 firms could take seats, and a row without a further holder got no result
-    /// from its tag check.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
-    pub(super) abort_count: u32,
+    pub(super) aborts: AbortHistory,
     /// The consecutive attempts that were complete, except that their stranded rows needed a census.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) unconfirmed_attempt_count: u32,
@@ -140,7 +139,7 @@ impl TaskDetails for ReshareDetails {
         Self {
             exception_count: 0,
             failed_tag_count: 0,
-            abort_count: 0,
+            aborts: AbortHistory::default(),
             unconfirmed_attempt_count: 0,
             ..self.clone()
         }
