@@ -52,7 +52,7 @@ pub struct Overview {
     pub next_position: u64,
     /// The transactions of all members since the genesis.
     pub totals: TransactionCounts,
-    /// The recent transactions of all members.
+    /// The recent transactions of all members. On a firm's own page, its `interval_ms` is 0.
     pub activity: ActivitySeries,
     /// The last 10 intervals of 1 second, oldest first, for every `range`.
     pub recent_intervals: Vec<ActivityInterval>,
@@ -60,7 +60,7 @@ pub struct Overview {
     pub violations: Vec<Transaction>,
     /// The violations that re-audits have found, for each rule that they can evaluate.
     pub reaudit_failures: Vec<ReauditFailures>,
-    /// The audit firms and their nodes. Empty on a firm's own page, which reaches no auditor.
+    /// The audit firms and their nodes.
     pub firms: Vec<FirmHealth>,
     /// The latest holder count, or null until the first has finished.
     pub holders: Option<HolderSnapshot>,
@@ -151,7 +151,8 @@ pub struct FirmHealth {
 pub struct NodeHealth {
     /// The node's name.
     pub name: String,
-    /// Whether the gateway has a connection to it.
+    /// Whether the gateway has a connection to it. On a firm's own page, an auditor is connected unless
+    /// `f + 1` ledger nodes find it silent.
     pub is_connected: bool,
     /// Whether the ledger leaves it out of new committees.
     pub is_suspended: bool,

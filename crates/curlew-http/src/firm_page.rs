@@ -24,7 +24,7 @@ use crate::{BackendError, Limits, Server, ServerError, web_page};
 
 /// The reads of the page, each with the result of the gateway's endpoint.
 pub trait PageBackend: Send + Sync + 'static {
-    /// Returns the overview, without activity and firms.
+    /// Returns the overview, without activity.
     fn get_overview(&self) -> impl Future<Output = Result<Overview, BackendError>> + Send;
 
     /// Returns a page of the listing.

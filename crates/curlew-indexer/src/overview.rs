@@ -3,9 +3,11 @@
 use std::io;
 
 use curlew_api::{
-    CheckpointSummary, CustodySnapshot, ListedTransaction, ReauditFailures, ReauditRule,
-    Transaction,
+    CheckpointSummary, CustodySnapshot, FirmHealth, ListedTransaction, NodeHealth, ReauditFailures,
+    ReauditRule, Transaction,
 };
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId, maintenance};
 use curlew_rules::SettlementDate;
 
@@ -13,6 +15,37 @@ use crate::index::Index;
 use crate::job_summaries::{summarize_campaigns, summarize_reaudit};
 use crate::listing::{add_reaudits, read_transactions};
 use crate::summary::Summary;
+
+/// Returns the state of each node, for the firms that are not retired.
+pub fn list_firms(
+    network: &Network,
+    summary: &Summary,
+    suspended: &[AuditorId],
+    is_connected: impl Fn(NodeId) -> bool,
+) -> Vec<FirmHealth> {
+    let describe_node = |node| NodeHealth {
+        name: network.get_name(node),
+        is_connected: is_connected(node),
+        is_suspended: false,
+        is_leaving: network.get_status(node) == Some(Status::Leaving),
+        false_vote_count: 0,
+    };
+    let describe_auditor = |id| NodeHealth {
+        is_suspended: suspended.contains(&id),
+        false_vote_count: summary.false_vote_counts.get(&id).copied().unwrap_or(0),
+        ..describe_node(NodeId::Auditor(id))
+    };
+    let records = network.firm_records().filter(|&(.., status)| status != Status::Retired);
+    let firms = records.map(|(firm, record, _)| {
+        let auditors = network.auditors().filter(|&id| network.get_firm(id) == Some(firm));
+        FirmHealth {
+            name: record.name.clone(),
+            ledger: describe_node(NodeId::Ledger(firm)),
+            auditors: auditors.map(describe_auditor).collect(),
+        }
+    });
+    firms.collect()
+}
 
 /// Summarizes the `status` that the ledger node `source` has reported.
 pub fn summarize_maintenance(

@@ -36,6 +36,8 @@ impl ReplyKey {
             | Message::AdviceCounter { request_id, .. }
             | Message::GetBatchEvidence { request_id, .. }
             | Message::BatchEvidence { request_id, .. }
+            | Message::GetSilentAuditors { request_id }
+            | Message::SilentAuditors { request_id, .. }
             | Message::GetLeaves { request_id, .. }
             | Message::Leaves { request_id, .. }
             | Message::GetReauditVotes(VoteRequest { request_id, .. })

@@ -10,6 +10,7 @@ mod client;
 mod queries;
 mod segments;
 mod session;
+mod silent_auditors;
 mod status;
 
 use curlew_messages::genesis::FirmId;

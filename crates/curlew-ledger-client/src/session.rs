@@ -11,6 +11,7 @@ use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Header};
 use curlew_messages::evidence::Evidence;
+use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recorded, VoteRequest};
 use curlew_messages::message::{Message, Outbox};
@@ -201,6 +202,20 @@ impl LedgerSession {
             .retry_query(|context| async move { context.client.fetch_status(height).await })
             .await
             .1
+    }
+
+    /// Returns the auditors that are suspended or [silent](LedgerClient::fetch_silent_auditors), in
+    /// ascending order.
+    pub async fn list_unavailable_auditors(&mut self) -> Vec<AuditorId> {
+        let silent = self.run_query(|it| async move { it.client.fetch_silent_auditors().await });
+        let mut auditors = silent.await.unwrap_or_default();
+        auditors.extend(&self.header().suspended);
+        auditors.into_iter().collect()
+    }
+
+    /// Whether the session has a connection to the ledger node `node`.
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.endpoint.is_connected(node)
     }
 
     /// Returns the next verified blocks with maintenance events after `after_height`, none left out. The

@@ -15,6 +15,7 @@ use crate::certificate::advice::BlockLeaves;
 use crate::confirmation::Confirmation;
 use crate::entry::TransactionRecord;
 use crate::evidence::{BatchEvidence, Evidence};
+use crate::genesis::{AuditorId, MAX_AUDITOR_COUNT};
 use crate::maintenance::checkpoint::TotalsShare;
 use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
 use crate::maintenance::{JobId, Status};
@@ -286,6 +287,20 @@ pub enum Message<'a> {
     },
     /// From an auditor to a relay, or from that to another auditor: a packet of a tunnel.
     Relay(#[serde(borrow)] Envelope<'a>),
+    /// To a ledger node: asks which auditors it finds [silent](crate::liveness::Condition::Silent),
+    /// including those that its liveness report omits.
+    GetSilentAuditors {
+        /// Repeated in the reply.
+        request_id: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetSilentAuditors`], unverified.
+    SilentAuditors {
+        /// The request.
+        request_id: u64,
+        /// The auditors.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
+        auditors: Vec<AuditorId>,
+    },
 }
 
 /// The number of writes to a gateway's advice log, under randomized authenticated encryption with its

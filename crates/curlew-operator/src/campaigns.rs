@@ -33,26 +33,26 @@ fn print_warnings(campaign: &CampaignSummary) {
     }
 }
 
-/// Returns the faults that can keep a job from finishing, each with its remedy. `suspended` are the
-/// auditors that are left out of draws.
+/// Returns the faults that can keep a job from finishing, each with its remedy. `unavailable` are
+/// the suspended and the silent auditors.
 pub fn describe_job_faults(
     network: &Network,
     status: &Status,
-    suspended: &[AuditorId],
+    unavailable: &[AuditorId],
 ) -> Vec<String> {
     let get_name = |&auditor: &AuditorId| network.get_name(NodeId::Auditor(auditor));
     let mut faults = Vec::from_iter(status.broken_links.iter().map(|link| {
         let [first, second] = link.each_ref().map(get_name);
         format!("{first} and {second} had no connection in a recent job; repair that link")
     }));
-    let firms = BTreeSet::from_iter(suspended.iter().map(|&auditor| network.get_firm(auditor)));
+    let firms = BTreeSet::from_iter(unavailable.iter().map(|&auditor| network.get_firm(auditor)));
     let has_retries =
         status.campaigns.iter().any(|it| it.end_time_ms.is_none() && it.exception_count > 0);
-    if firms.len() >= MIN_BLOCKING_FIRM_COUNT || has_retries && !suspended.is_empty() {
+    if firms.len() >= MIN_BLOCKING_FIRM_COUNT || has_retries && !unavailable.is_empty() {
         faults.push(format!(
-            "{} are suspended, and a transaction can depend on them; start them, or if a disk is \
-             gone, run `curlew auditor replace NAME --lost`",
-            Vec::from_iter(suspended.iter().map(get_name)).join(", ")
+            "{} are suspended or silent, and a transaction can depend on them; start them, or if a \
+             disk is gone, run `curlew auditor replace NAME --lost`",
+            Vec::from_iter(unavailable.iter().map(get_name)).join(", ")
         ));
     }
     faults
@@ -104,8 +104,8 @@ pub async fn follow_campaigns(
             None => "waiting for the ledger to retire the auditor".to_owned(),
         };
         if notice_timer.poll_notice(&bar) {
-            let suspended = &operators.session.ledger.header().suspended;
-            let faults = describe_job_faults(operators.network(), &status, suspended);
+            let unavailable = operators.session.ledger.list_unavailable_auditors().await;
+            let faults = describe_job_faults(operators.network(), &status, &unavailable);
             match faults.last() {
                 Some(fault) => print_notice!("{message}; {fault}"),
                 None => print_notice!("{message}"),

@@ -1,5 +1,6 @@
 //! Serves the web page from what an operator reads from the ledger nodes.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,8 +8,9 @@ use std::time::{Duration, Instant};
 use curlew_api::{DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery};
 use curlew_http::{BackendError, PageBackend, Server, serve_firm_page};
 use curlew_indexer::holder_reports::count_holders;
-use curlew_indexer::overview::{read_violations, summarize_maintenance};
+use curlew_indexer::overview::{list_firms, read_violations, summarize_maintenance};
 use curlew_messages::NodeId;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::SettlementDate;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -38,7 +40,12 @@ impl FirmPage {
         address: SocketAddr,
         validity: Duration,
     ) -> anyhow::Result<Self> {
-        let state = State { reader, last_block: (0, Instant::now()), holders: None };
+        let state = State {
+            reader,
+            last_block: (0, Instant::now()),
+            holders: None,
+            silent_auditors: BTreeSet::new(),
+        };
         let backend = Arc::new(Backend { firm_name, state: state.into() });
         let (server, token) = serve_firm_page(address, backend.clone(), validity)?;
         Ok(Self {
@@ -81,43 +88,56 @@ struct State {
     last_block: (u64, Instant),
     /// The latest count, and when it ended.
     holders: Option<(HolderSnapshot, Instant)>,
+    /// The latest finding that enough ledger nodes have confirmed.
+    silent_auditors: BTreeSet<AuditorId>,
 }
 
 impl State {
     async fn read_overview(&mut self, firm_name: String) -> anyhow::Result<Overview> {
-        let Self { reader, last_block, holders } = self;
+        let Self { reader, last_block, holders, silent_auditors } = self;
         let (header, network) = (reader.session.header().clone(), reader.session.network().clone());
-        let suspended = Vec::from_iter(
-            header.suspended.iter().map(|&id| network.get_name(NodeId::Auditor(id))),
-        );
+        let ledger_height = header.height;
+        let (status, silent) = (reader.session)
+            .run_query(|it| async move {
+                futures::join!(
+                    it.client.fetch_status(ledger_height),
+                    it.client.fetch_silent_auditors()
+                )
+            })
+            .await;
+        if let Some(silent) = silent {
+            *silent_auditors = silent;
+        }
+        let get_name = |&id: &AuditorId| network.get_name(NodeId::Auditor(id));
         if holders.as_ref().is_none_or(|(_, time)| time.elapsed() >= HOLDER_COUNT_INTERVAL) {
-            let lost = header.suspended.iter().copied().collect();
+            let is_lost = |id: &_| header.suspended.contains(id) || silent_auditors.contains(id);
+            let lost = BTreeSet::from_iter(network.auditors().filter(is_lost));
+            let unavailable_auditors = lost.iter().map(get_name).collect();
             let counts = reader.read_replay(move |it, network| {
                 count_holders(it.index(), it.base(), network, &lost, false)
             });
             let snapshot = HolderSnapshot {
                 transactions_by_live_holder_count: counts.await?,
-                unavailable_auditors: suspended.clone(),
+                unavailable_auditors,
                 age_ms: 0,
             };
             *holders = Some((snapshot, Instant::now()));
         }
-        let (totals, (violations, reaudit_failures)) = reader
+        let (summary, (violations, reaudit_failures)) = reader
             .read_replay(|it, network| {
-                Ok((it.summary().totals, read_violations(it.index(), network, it.summary())?))
+                Ok((it.summary().clone(), read_violations(it.index(), network, it.summary())?))
             })
             .await?;
-        let ledger_height = header.height;
-        let status = reader
-            .session
-            .run_query(|it| async move { it.client.fetch_status(ledger_height).await })
-            .await;
+        let firms = list_firms(&network, &summary, &header.suspended, |node| match node {
+            NodeId::Auditor(id) => !silent_auditors.contains(&id),
+            _ => reader.session.is_connected(node),
+        });
         Ok(Overview {
             status: Status {
                 member: firm_name,
                 ledger_height,
                 policy_version: header.policy.map_or(0, |policy| policy.version),
-                suspended_auditors: suspended,
+                suspended_auditors: header.suspended.iter().map(get_name).collect(),
                 next_position: header.next_position,
                 incomplete: reader.session.check_recency().is_err(),
                 ..Status::default()
@@ -125,7 +145,9 @@ impl State {
             is_current: last_block.1.elapsed() < MAX_BLOCK_AGE
                 && reader.session.check_recency().is_ok(),
             next_position: header.next_position,
-            totals,
+            ledger_quorum: network.firm_quorum(),
+            firms,
+            totals: summary.totals,
             violations,
             reaudit_failures,
             holders: holders.clone().map(|(it, time)| HolderSnapshot {

@@ -118,6 +118,11 @@ import { getToken } from "./token.js";
  * @property {CustodySnapshot | null} custody
  */
 
+/** Whether `overview` is a gateway's. A firm's page measures no activity. @param {Overview} overview */
+export function isGatewayOverview(overview) {
+  return overview.activity.interval_ms > 0;
+}
+
 /** An error response. The message is the `detail` of its problem document. */
 export class ApiError extends Error {
   /** @param {number} status @param {string} detail */

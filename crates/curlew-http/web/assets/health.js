@@ -1,5 +1,6 @@
 // The state of the network: the banner, the nodes of each firm, and the live holders.
 
+import { isGatewayOverview } from "./api.js";
 import { createElement, createNote, getElement, updateChildren } from "./dom.js";
 import { formatAge, formatCount, formatQuantity } from "./format.js";
 
@@ -63,8 +64,7 @@ function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
     countFirms(isAvailable),
     isLarge ? COMMITTEE_SIZE : ACCEPTANCE_QUORUM,
   ];
-  // A firm's own page has no list of firms, since it reaches no auditor.
-  if (firms.length > 0 && firmCount < quorum) {
+  if (firmCount < quorum) {
     outages.push(
       `Firms with a reachable auditor that is not suspended: ${firmCount}; acceptance needs ${quorum}.`,
     );
@@ -92,14 +92,17 @@ function renderSummary(overview) {
     : [`Totals and violations are only those up to block ${height}.`];
   if (outages.length > 0)
     return renderBanner("critical", "Outage.", [...outages, ...lag].join(" "));
-  if (overview.firms.length === 0) {
-    const suspended = overview.status.suspended_auditors.join(", ");
+  if (!isGatewayOverview(overview)) {
+    const problems = overview.firms
+      .flatMap(listImpairedNodes)
+      .map((node) => `${node.name}: ${describeNode(node)}`)
+      .join("; ");
     if (lag[0]) return renderBanner("critical", "No new blocks.", lag[0]);
-    if (suspended) return renderBanner("warning", "Degraded.", `Suspended auditors: ${suspended}.`);
+    if (problems) return renderBanner("warning", "Degraded.", `${problems}.`);
     return renderBanner(
       "good",
       "Healthy.",
-      "The ledger makes blocks, and no auditor is suspended.",
+      "The ledger makes blocks, and no auditor is suspended or silent.",
     );
   }
   if (lag[0]) return renderBanner("warning", "The gateway is behind the ledger.", lag[0]);

@@ -1,6 +1,6 @@
 // Signs in, polls the overview and connects the controls.
 
-import { ApiError, describeError, fetchOverview } from "./api.js";
+import { ApiError, describeError, fetchOverview, isGatewayOverview } from "./api.js";
 import { renderCustody } from "./custody.js";
 import "./day.js";
 import { getElement, getValue } from "./dom.js";
@@ -49,7 +49,7 @@ function renderOverview(overview) {
   overviewUnixMs = Date.now();
   updateVisibility();
   const { member, ledger_height, policy_version } = overview.status;
-  const isGateway = overview.firms.length > 0;
+  const isGateway = isGatewayOverview(overview);
   for (const part of document.querySelectorAll("[data-gateway-only]"))
     part.toggleAttribute("hidden", !isGateway);
   const facts = [

@@ -1,5 +1,6 @@
 // The headline figures, the plots and the verdict totals.
 
+import { isGatewayOverview } from "./api.js";
 import { Chart } from "./chart.js";
 import { createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity, formatRate } from "./format.js";
@@ -54,7 +55,8 @@ const latencyChart = new Chart(
 );
 
 /** @param {Overview} overview */
-function createFigures({ recent_intervals, totals, reaudit_failures, firms, ledger_quorum }) {
+function createFigures(overview) {
+  const { recent_intervals, totals, reaudit_failures, firms, ledger_quorum } = overview;
   const gapIndex = recent_intervals.findLastIndex((it) => it.measured_ms < MIN_MEASURED_MS);
   const recent = recent_intervals.slice(gapIndex + 1);
   const period = recent.length > 0 ? `last ${recent.length} s` : "not measured now";
@@ -92,9 +94,9 @@ function createFigures({ recent_intervals, totals, reaudit_failures, firms, ledg
     ],
     ["Ledger nodes", `${ledgerCount} of ${firms.length}`, `a quorum is ${ledger_quorum}`],
   ];
-  // A firm's page has no activity and no connections, and so only the totals.
+  // A firm's page shows only the totals.
   const shown = figures.filter(
-    ([label]) => firms.length > 0 || ["Audited", "Violations"].includes(label),
+    ([label]) => isGatewayOverview(overview) || ["Audited", "Violations"].includes(label),
   );
   return shown.map(([label, value, note]) =>
     createElement(
@@ -130,7 +132,7 @@ function createTotals({ totals, reaudit_failures }) {
 /** @param {Overview} overview */
 export function renderTransactions(overview) {
   updateChildren(getElement("figures"), ...createFigures(overview));
-  if (overview.firms.length > 0) {
+  if (isGatewayOverview(overview)) {
     throughputChart.setSeries(overview.activity);
     latencyChart.setSeries(overview.activity);
   }

@@ -206,12 +206,17 @@ test("day does not end where the overview of an incomplete index does", async (c
   assert.match(await showDay(), /No result/);
 });
 
-test("firm's page does the same without any gateway, and needs its token", async (context) => {
-  await cluster.runCommand("cluster", "stop", "m01", "m02", "m03");
+/** Serves the page of f02, and returns its link. @param {import("node:test").TestContext} context */
+async function startFirmPage(context) {
   const server = spawn(EXECUTABLE, ["web", ...operator]);
   context.after(() => server.kill());
   const [output] = await once(server.stdout, "data", { signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const link = String(output).trim();
+  return String(output).trim();
+}
+
+test("firm's page does the same without any gateway, and needs its token", async (context) => {
+  await cluster.runCommand("cluster", "stop", "m01", "m02", "m03");
+  const link = await startFirmPage(context);
   for (const path of ["overview", "verdicts", "certificates/1", `days/${DATE}`]) {
     assert.equal((await fetch(new URL(`v1/${path}`, link))).status, 401);
   }
@@ -219,4 +224,40 @@ test("firm's page does the same without any gateway, and needs its token", async
   await waitForText(page.locator("#identity"), "Audit firm f02");
   await page.locator("#day-violations button").first().click();
   await waitForText(page.getByRole("dialog"), "Final certificate");
+});
+
+/**
+ * Opens the page of f02, stops the nodes `names` until the end of the test, and returns the page.
+ * @param {import("node:test").TestContext} context @param {string[]} names
+ */
+async function openFirmPageAndStopNodes(context, names) {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.goto(await startFirmPage(context));
+  await waitForText(page.getByRole("status"), "Healthy.");
+  await cluster.runCommand("cluster", "stop", ...names);
+  context.after(() => cluster.runCommand("cluster", "start", ...names));
+  return page;
+}
+
+test("firm's page shows an outage and no holder after all auditors have stopped", async (context) => {
+  const names = Array.from({ length: 7 }, (_, index) => `f0${index + 1}-a1`);
+  const page = await openFirmPageAndStopNodes(context, names);
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 0; acceptance needs 6/);
+  await waitForText(page.locator("#holders .bar"), /^3 or fewer90$/);
+  await waitForText(page.locator("#holders"), "without 7 unreachable auditors");
+});
+
+test("firm's page shows 5 working firms of 7 as an outage", async (context) => {
+  const page = await openFirmPageAndStopNodes(context, ["f05-a1", "f06-a1"]);
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 6/);
+});
+
+test("firm's page names the nodes of a stopped firm", async (context) => {
+  const page = await openFirmPageAndStopNodes(context, ["f05-ledger", "f05-a1"]);
+  await waitForText(
+    page.getByRole("status"),
+    "Degraded. f05-ledger: unreachable; f05-a1: unreachable.",
+  );
 });

@@ -46,14 +46,17 @@ impl AuditorProgress {
         Self { heartbeat_ms: now_ms, progress_ms: now_ms, height: 0, observed: None }
     }
 
+    fn is_silent(&self, now_ms: u64, timeout_ms: u64) -> bool {
+        now_ms >= self.progress_ms + SILENCE_MS.max(timeout_ms)
+    }
+
     fn get_condition(
         &self,
         now_ms: u64,
         timeout_ms: u64,
         recorded: Option<Condition>,
     ) -> Option<Condition> {
-        let silent =
-            (now_ms >= self.progress_ms + SILENCE_MS.max(timeout_ms)).then_some(Condition::Silent);
+        let silent = self.is_silent(now_ms, timeout_ms).then_some(Condition::Silent);
         let overdue = (now_ms >= self.heartbeat_ms + timeout_ms).then_some(Condition::Unreachable);
         silent.max(overdue).max(self.observed.unwrap_or(recorded))
     }
@@ -101,6 +104,17 @@ impl HeartbeatMonitor {
         if let Some(condition) = &mut self.get_progress(now_ms, auditor).observed {
             *condition = Some(Condition::Unreachable);
         }
+    }
+
+    /// Returns the silent auditors of `network`, however many they are. An auditor without a record has
+    /// made no progress since the server's start, at time 0.
+    pub(super) fn list_silent_auditors(&self, now_ms: u64, network: &Network) -> Vec<AuditorId> {
+        let timeout_ms = get_heartbeat_timeout_ms(network);
+        let is_silent = |auditor: &AuditorId| {
+            let progress = self.auditors.get(usize::from(auditor.0));
+            progress.unwrap_or(&AuditorProgress::new(0)).is_silent(now_ms, timeout_ms)
+        };
+        network.auditors().filter(is_silent).collect()
     }
 
     /// Returns a signed report if the findings differ from those that the ledger has or is about to have.

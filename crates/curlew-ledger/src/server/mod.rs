@@ -143,6 +143,12 @@ impl<H: Host> Server<H> {
                 self.heartbeats.handle_heartbeat(now_ms, auditor, height);
                 self.report_liveness(now_ms);
             }
+            Message::GetSilentAuditors { request_id } => {
+                let auditors =
+                    self.heartbeats.list_silent_auditors(now_ms, &self.host.get_network());
+                let reply = Message::SilentAuditors { request_id, auditors };
+                self.host.send_frame(peer, reply.to_frame());
+            }
             Message::Endorsement(index, endorsement) => {
                 let NodeId::Auditor(auditor) = peer else { return };
                 self.host.segments().add_endorsement(auditor, index, endorsement);

@@ -1,12 +1,8 @@
 //! Assembles the overview that the web page shows.
 
-use curlew_api::{CustodySnapshot, FirmHealth, HolderSnapshot, NodeHealth, Overview, TimeRange};
-use curlew_gateway::Gateway;
+use curlew_api::{CustodySnapshot, FirmHealth, HolderSnapshot, Overview, TimeRange};
 use curlew_http::{BackendError, GatewayBackend};
-use curlew_indexer::overview::{read_violations, summarize_maintenance};
-use curlew_messages::NodeId;
-use curlew_messages::roster::Status;
-use curlew_transport::Endpoint;
+use curlew_indexer::overview::{list_firms, read_violations, summarize_maintenance};
 use tracing::warn;
 
 use super::backend::Backend;
@@ -43,7 +39,12 @@ pub(super) async fn get_overview(
             totals: gateway.summary().totals,
             activity: gateway.activity().get_series(range),
             recent_intervals: gateway.activity().list_recent_intervals(),
-            firms: list_firms(gateway, endpoint),
+            firms: list_firms(
+                gateway.network(),
+                gateway.summary(),
+                gateway.suspended_auditors(),
+                |node| endpoint.is_connected(node),
+            ),
             ..Overview::default()
         };
         Ok((overview, gateway.network().clone(), gateway.summary().clone()))
@@ -91,30 +92,4 @@ fn get_maintenance(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
         Some(summarize_maintenance(&network, node, &status))
     });
     cache.get_value().map(|(value, age_ms)| CustodySnapshot { age_ms, ..value })
-}
-
-fn list_firms(gateway: &Gateway, endpoint: &Endpoint<NodeId>) -> Vec<FirmHealth> {
-    let network = gateway.network();
-    let describe_node = |node| NodeHealth {
-        name: network.get_name(node),
-        is_connected: endpoint.is_connected(node),
-        is_suspended: false,
-        is_leaving: network.get_status(node) == Some(Status::Leaving),
-        false_vote_count: 0,
-    };
-    let describe_auditor = |id| NodeHealth {
-        is_suspended: gateway.suspended_auditors().contains(&id),
-        false_vote_count: gateway.summary().false_vote_counts.get(&id).copied().unwrap_or(0),
-        ..describe_node(NodeId::Auditor(id))
-    };
-    let records = network.firm_records().filter(|&(.., status)| status != Status::Retired);
-    let firms = records.map(|(firm, record, _)| {
-        let auditors = network.auditors().filter(|&id| network.get_firm(id) == Some(firm));
-        FirmHealth {
-            name: record.name.clone(),
-            ledger: describe_node(NodeId::Ledger(firm)),
-            auditors: auditors.map(describe_auditor).collect(),
-        }
-    });
-    firms.collect()
 }

@@ -38,6 +38,7 @@ pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::
 pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow::Result<()> {
     let mut operators = arguments.connect_operators().await?;
     let status = operators.get_status().await?;
+    let unavailable = operators.session.ledger.list_unavailable_auditors().await;
     let (network, header) = (operators.network(), operators.session.ledger.header());
     let get_name = |&auditor: &AuditorId| network.get_name(NodeId::Auditor(auditor));
     let get_firm_name = |&firm: &FirmId| network.get_firm_record(firm).map(|firm| &firm.name);
@@ -105,7 +106,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "open_dates": format_dates(&checkpoints.open_dates),
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },
-        "job_faults": describe_job_faults(network, &status, &header.suspended),
+        "job_faults": describe_job_faults(network, &status, &unavailable),
         "campaigns": summarize_campaigns(&status, network),
         "reaudits": reaudits.collect::<Vec<_>>(),
         "pending_policy_changes": pending_policy_changes.collect::<Vec<_>>(),

@@ -223,14 +223,14 @@ async fn cancel_reaudit(
 }
 
 /// Returns why the re-audit with `status` gets no verdict, and what the operators can do.
-fn explain_stall(session: &LedgerSession, status: &ReauditStatus) -> String {
-    let suspended = session.header().suspended.iter();
+async fn explain_stall(session: &mut LedgerSession, status: &ReauditStatus) -> String {
+    let unavailable = session.list_unavailable_auditors().await.into_iter();
     let names =
-        Vec::from_iter(suspended.map(|&id| session.network().get_name(NodeId::Auditor(id))));
+        Vec::from_iter(unavailable.map(|id| session.network().get_name(NodeId::Auditor(id))));
     let cause = match (status.retry_count, names.is_empty()) {
         (_, false) => format!(
-            "an evaluation needs 7 running holders, and {} are suspended. Start them, or if a disk \
-             is gone, run `curlew auditor replace NAME --lost`",
+            "an evaluation needs 7 running holders, and {} are suspended or silent. Start them, or \
+             if a disk is gone, run `curlew auditor replace NAME --lost`",
             names.join(", ")
         ),
         (0, true) => {
@@ -361,7 +361,7 @@ async fn print_verdicts(
                 (known_verdict_count, progress_time) = (status.verdict_count, Instant::now());
             } else if progress_time.elapsed() >= STALL_WARNING_DELAY {
                 progress_time = Instant::now();
-                let cause = explain_stall(ledger.session_mut(), status);
+                let cause = explain_stall(ledger.session_mut(), status).await;
                 bar.suspend(|| {
                     print_notice!("warning: no verdict in {STALL_WARNING_DELAY:?}: {cause}")
                 });

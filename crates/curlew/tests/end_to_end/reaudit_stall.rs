@@ -34,6 +34,31 @@ fn waiting_reaudit_names_the_stopped_auditors_and_the_command_that_ends_it() {
     assert!(stderr.contains("the re-audit is cancelled"), "{stderr}");
 }
 
+/// The ledger suspends at most 3 of 7 auditors.
+#[test]
+fn status_and_waiting_reaudit_name_all_auditors_after_all_have_stopped() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.write_file("list.txt", "C");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    let names = Vec::from_iter((1..=7).map(|firm| format!("f0{firm}-a1")));
+    cluster.run_command(&format!("cluster stop {}", names.join(" "))).expect_success();
+
+    let stderr_path = cluster.get_path("reaudit.log");
+    let mut command = cluster.build_cluster_command("reaudit --rule sanctions --wait");
+    command.stderr(File::create(&stderr_path).unwrap());
+    let _reaudit = BackgroundProcess::spawn(&mut command, &cluster.get_path("reaudit.json"));
+    let expected = format!("{} are suspended or silent", names.join(", "));
+    wait_until("job_faults names all auditors", || {
+        let faults = cluster.run_command("status").expect_json()["job_faults"].to_string();
+        faults.contains(&expected).then_some(())
+    });
+    wait_until("reaudit names all auditors", || {
+        fs::read_to_string(&stderr_path).unwrap().contains(&expected).then_some(())
+    });
+}
+
 #[test]
 fn reaudit_exports_a_certificate_in_a_ledger_stall() {
     let cluster = TestCluster::start(1);
