@@ -1,11 +1,12 @@
 //! A payments file that is read twice: once to check all of it, and once to use it. Between the
-//! two, memory holds 32 bytes for each row.
+//! two, memory holds 40 bytes for each row.
 
 mod former_ids;
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Cursor, Read};
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -87,6 +88,8 @@ struct Fingerprint {
     index: u32,
     line: u32,
     content: u64,
+    /// `None` if the row has no `message_references`.
+    references: Option<NonZeroU64>,
 }
 
 impl PaymentFile {
@@ -287,7 +290,9 @@ impl Fingerprint {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,
             line: line.try_into().unwrap_or(u32::MAX),
-            content: hashers[2].hash_one((content, &record.message_references)),
+            content: hashers[2].hash_one(content),
+            references: (!record.message_references.is_empty())
+                .then(|| NonZeroU64::MIN | hashers[2].hash_one(&record.message_references)),
         }
     }
 }
@@ -299,10 +304,17 @@ fn find_repetitions(mut fingerprints: Vec<Fingerprint>) -> (FileSummary, Vec<(u3
     let mut conflicts = Vec::new();
     for rows in fingerprints.chunk_by(|left, right| left.identity == right.identity) {
         summary.payment_count += 1;
+        let first_referenced = rows.iter().find(|row| row.references.is_some());
         for row in &rows[1..] {
-            match row.content == rows[0].content {
+            // A row without references repeats a row with any.
+            let original = first_referenced
+                .filter(|_| row.references.is_some() && row.content == rows[0].content)
+                .unwrap_or(&rows[0]);
+            let is_duplicate = row.content == original.content
+                && (row.references.is_none() || row.references == original.references);
+            match is_duplicate {
                 true => summary.duplicate_indices.push(row.index),
-                false => conflicts.push((row.line, rows[0].line)),
+                false => conflicts.push((row.line, original.line)),
             }
         }
     }
@@ -395,6 +407,19 @@ mod tests {
                 file.check_rows(|_, _| Ok(())).await.ok().map(|it| it.payment_count),
                 expected
             );
+        }
+    }
+
+    #[tokio::test]
+    async fn row_without_references_repeats_one_with_them() {
+        for (references, expected) in
+            [(["A", "", "A"], Some(1)), (["", "A", ""], Some(1)), (["", "A", "B"], None)]
+        {
+            let rows = references.map(|it| format!("a,m01,m02,D1,C1,5,EUR,2027-01-08,{it}\n"));
+            let text = format!("{HEADER},message_references\n{}", rows.concat());
+            let file = PaymentFile::from_bytes("p.csv", text.as_bytes());
+            let summary = file.check_rows(|_, _| Ok(())).await;
+            assert_eq!(summary.ok().map(|it| it.payment_count), expected, "{references:?}");
         }
     }
 
