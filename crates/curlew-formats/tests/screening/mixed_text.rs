@@ -469,6 +469,17 @@ fn known_issue_exemption_of_11_letters_clears_a_stored_identifier() {
     assert!(is_cleared, "the stored payment has a listed key");
 }
 
+/// Release 0.2.0 stored only the hash of the text with its punctuation.
+#[test]
+#[should_panic(expected = "the stored payment has no listed key")]
+fn known_issue_stored_identifier_matches_without_its_punctuation() {
+    let list = read_list("ACCT18").unwrap();
+    let party_keys =
+        curlew_rules::PartyKeys::derive("ACCT-18", curlew_rules::PartyKind::Identifier);
+    let is_listed = party_keys.keys().iter().any(|key| list.keys().contains(key));
+    assert!(is_listed, "the stored payment has no listed key");
+}
+
 #[test]
 fn name_with_a_digit_may_have_a_comma_before_its_legal_form() {
     assert_matches(
