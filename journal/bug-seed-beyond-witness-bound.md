@@ -27,3 +27,5 @@ Excusing such runs in the checks was rejected, since those of the history would 
 the refusal one fault beyond the bound, without a seed. `log_loss_bound_keeps_only_the_logs_that_an_undecided_transaction_needs` has the same faults under the bound.
 
 **Cost.** Random runs no longer show that a batch closes after more lost logs than the bound.
+
+**Review.** A model that wrote none of this read the change. The bound is the one that docs/security.md of release 0.2.0 states, and no check differs.
