@@ -4,6 +4,7 @@
 //! like a repeated payment, and stores no balance.
 
 use curlew_api::{RequestPosition, RequestTime, Revision};
+use curlew_messages::maintenance::day::Group;
 use curlew_rules::{BalanceStatement, Currency, DayStatus, SettlementDate};
 
 use crate::payments::{FUTURE_POSITION_REASON, Payments};
@@ -18,6 +19,8 @@ struct KnownRevision {
     is_refused: bool,
     /// Whether all were ordered below [`RequestPosition::min`].
     is_earlier: bool,
+    /// Whether a write-off keeps it from counting, and its date still admits a higher one.
+    is_written_off: bool,
 }
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
@@ -37,14 +40,19 @@ fn select_revision(
     let claim = RequestTime { position: claim_position, clock_us: u64::MAX };
     let precedes_confirmation =
         (current.is_some() || was_early) && request.min < confirmed_position.max(claim);
-    if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
+    if let Some(&KnownRevision { number, is_earlier, is_refused, is_written_off, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
         let replaced_by = current.map(|it| it.number).filter(|&current| current > number);
         // Only a request that follows the correction returns to the balances that it replaced.
         let is_reversal = replaced_by.is_some() && is_earlier;
         let is_outdated_attempt = is_refused && is_earlier && precedes_confirmation;
-        if !(request.is_explicit && (is_reversal || is_outdated_attempt)) {
+        // Filing written-off balances again is subject to the same ordering as a correction.
+        let needs_new_revision = match request.is_explicit {
+            true => is_reversal || is_outdated_attempt || is_written_off && is_earlier,
+            false => is_written_off && !is_refused && replaced_by.is_none(),
+        };
+        if !needs_new_revision {
             return Ok(Revision { number, replaced_by });
         }
     }
@@ -178,6 +186,9 @@ impl Gateway {
         let ordered = index.get_latest_revision(statement.settlement_date, statement.currency)?;
         let filing = self.payments.calendar.get_filing(statement.settlement_date);
         let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
+        let &BalanceStatement { member, currency, settlement_date: date, .. } = statement;
+        let written_off_revision =
+            index.get_written_off_revision(Group { date, currency, member })?;
         let mut revisions = Vec::new();
         for number in 0..=u16::MAX {
             let mut parts = Vec::new();
@@ -192,6 +203,7 @@ impl Gateway {
                     }),
                     is_refused: parts.iter().any(|(_, it)| it.is_refused()),
                     is_earlier: parts.iter().all(|(_, it)| it.is_ordered_before(as_of)),
+                    is_written_off: filing.is_some() && Some(number) <= written_off_revision,
                 });
             } else if Some(number) > ordered {
                 // A crash can leave a gap below the highest ordered revision. Above it, the revisions

@@ -11,7 +11,7 @@ use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::checkpoint::{CheckpointEvent, DailyReport, DailyVerdict};
-use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::maintenance::day::{Calendar, Group};
 use curlew_rules::{Account, SettlementDate};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,7 @@ enum Key {
     Completion(u64),
     Latest(SettlementDate),
     MissingStatements(SettlementDate),
+    WrittenOffRevision(Group),
     /// By date and checkpoint. It sorts last, so a scan meets no row of another type.
     Intraday(SettlementDate, u64),
 }
@@ -38,6 +39,10 @@ impl Key {
             Self::Completion(checkpoint) => (2, 0, checkpoint),
             Self::Latest(date) => (3, date.0, 0),
             Self::MissingStatements(date) => (3, date.0, 1),
+            Self::WrittenOffRevision(Group { date, currency, member }) => {
+                let [first, second, third] = currency.0;
+                (3, date.0, u64::from_be_bytes([1, 0, 0, 0, first, second, third, member.0]))
+            }
             Self::Intraday(date, checkpoint) => (4, date.0, checkpoint),
         };
         [&[prefix][..], &date.to_be_bytes(), &number.to_be_bytes()].concat()
@@ -86,6 +91,14 @@ impl Stored<'_> for MissingStatements {
     const FORMAT_VERSION: u8 = 2;
 }
 
+/// The highest revision of a statement with a written-off part.
+#[derive(Serialize, Deserialize)]
+struct WrittenOffRevision(u16);
+
+impl Stored<'_> for WrittenOffRevision {
+    const FORMAT_VERSION: u8 = 1;
+}
+
 /// Returns the rows that `event`, at `event_index` of `block`, changes.
 pub(crate) fn apply_event(
     index: &Index,
@@ -123,6 +136,9 @@ pub(crate) fn apply_event(
             }
             rows
         }
+        MaintenanceEvent::StatementsWrittenOff(statements) => (statements.iter())
+            .map(|it| Key::WrittenOffRevision(it.group).build_row(&WrittenOffRevision(it.revision)))
+            .collect(),
         _ => Vec::new(),
     })
 }
@@ -205,6 +221,12 @@ impl Index {
             .get_day_row::<MissingStatements>(Key::MissingStatements(date))?
             .unwrap_or_default()
             .0)
+    }
+
+    /// Returns the highest revision of the statement of `group` that has a written-off part.
+    pub fn get_written_off_revision(&self, group: Group) -> io::Result<Option<u16>> {
+        let row = self.get_day_row(Key::WrittenOffRevision(group))?;
+        Ok(row.map(|WrittenOffRevision(revision)| revision))
     }
 
     /// Returns the phases of all dates.

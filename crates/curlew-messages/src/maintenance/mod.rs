@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::approval::{ApprovalOutcome, ApprovalReceipt, ApprovalRequest, Intent, Proposal};
 use self::checkpoint::{
-    CheckpointEvent, CheckpointPost, CheckpointStatus, Completion, FixedTotals,
+    CheckpointEvent, CheckpointPost, CheckpointStatus, Completion, FixedTotals, StatementId,
 };
 use self::day::{DayEvent, DaysStatus};
 pub use self::disk::{DiskCounter, DiskFinding, DiskReport, Holdings};
@@ -134,6 +134,8 @@ pub enum MaintenanceEvent {
     HoldingsListed(Box<Holdings>),
     /// The state of a firm's command.
     ApprovalReceipt(ApprovalReceipt),
+    /// Each of these revisions has a written-off part, so only a higher one of its group counts.
+    StatementsWrittenOff(Vec<StatementId>),
 }
 
 impl MaintenanceEvent {

@@ -30,3 +30,4 @@ mod totals;
 mod totals_liars;
 mod verdicts;
 mod write_offs;
+mod written_off_statements;

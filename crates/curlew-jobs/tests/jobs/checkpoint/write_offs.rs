@@ -36,7 +36,7 @@ fn describe_transaction(harness: &Harness, position: u64) -> LostTransaction {
     LostTransaction { position, member: batch.batch.member, terms }
 }
 
-fn write_off(harness: &mut Harness, positions: &[u64]) -> Result<(), String> {
+pub fn write_off(harness: &mut Harness, positions: &[u64]) -> Result<(), String> {
     let transactions = positions.iter().map(|&it| describe_transaction(harness, it)).collect();
     decide_motion(&mut harness.simulation, &Motion::WriteOff(transactions))
 }
@@ -50,7 +50,7 @@ fn list_holders(harness: &Harness, position: u64) -> Vec<AuditorId> {
     harness.simulation.list_rows()[&position].iter().map(|&(holder, _)| holder).collect()
 }
 
-fn erase_shares(harness: &Harness, position: u64, share_count: usize) {
+pub fn erase_shares(harness: &Harness, position: u64, share_count: usize) {
     for &holder in &list_holders(harness, position)[..share_count] {
         let vault = harness.simulation.get_vault(holder);
         vault.apply(vault.get_height(), &[Change::Erase(position..position + 1)]).unwrap();

@@ -149,6 +149,9 @@ impl Days {
         if self.is_replaying_version_1 {
             return;
         }
+        if context.network.has_revised_rules() {
+            self.written_off.announce_revisions(context);
+        }
         if let Some(time) = self.clock.time {
             self.move_window(context, time.to_date());
             self.apply_scheduled_cut_off(context, time);

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::IndexSet;
-use curlew_messages::maintenance::LostTransaction;
+use curlew_messages::maintenance::checkpoint::StatementId;
 use curlew_messages::maintenance::day::{Group, Phase};
+use curlew_messages::maintenance::{LostTransaction, MAX_WRITE_OFF_COUNT, MaintenanceEvent};
 use curlew_rules::{MemberId, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use super::Days;
+use crate::maintenance::Context;
 
 /// The groups with written-off transactions.
 #[derive(Default, Serialize, Deserialize)]
@@ -16,6 +18,9 @@ pub(super) struct WrittenOffGroups {
     pub(super) payments: BTreeSet<Group>,
     /// The highest revision of a statement with a written-off part.
     revisions: BTreeMap<Group, u16>,
+    /// The entries of `revisions` that an event has announced. Only the revised rules announce any.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    announced_revisions: BTreeMap<Group, u16>,
 }
 
 impl WrittenOffGroups {
@@ -35,6 +40,20 @@ impl WrittenOffGroups {
         *known = revision.max(*known);
     }
 
+    /// Announces up to [`MAX_WRITE_OFF_COUNT`] new entries of `revisions` to the gateways, including those
+    /// from before the revised rules.
+    pub(super) fn announce_revisions(&mut self, context: &mut Context<'_>) {
+        let statements: Vec<_> = (self.revisions.iter())
+            .filter(|&(group, revision)| self.announced_revisions.get(group) != Some(revision))
+            .map(|(&group, &revision)| StatementId { group, revision })
+            .take(MAX_WRITE_OFF_COUNT)
+            .collect();
+        if !statements.is_empty() {
+            self.announced_revisions.extend(statements.iter().map(|it| (it.group, it.revision)));
+            context.emit(MaintenanceEvent::StatementsWrittenOff(statements));
+        }
+    }
+
     pub(super) fn list_stated(&self, date: SettlementDate) -> impl Iterator<Item = Group> {
         self.revisions.keys().copied().filter(move |group| group.date == date)
     }
@@ -42,6 +61,7 @@ impl WrittenOffGroups {
     pub(super) fn remove_date(&mut self, date: SettlementDate) {
         self.payments.retain(|group| group.date != date);
         self.revisions.retain(|group, _| group.date != date);
+        self.announced_revisions.retain(|group, _| group.date != date);
     }
 }
 
