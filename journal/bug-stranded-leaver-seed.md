@@ -5,5 +5,4 @@
 **Cause.** Three lost disks left one payment with 3 honest holders, among them a leaver, and a liar that posts false claims. The liar denied its share in the leaver's drain, which therefore ended with one stranded payment.
 In the next repair it claimed the share, and the payment moved. The checker then saw no row that cannot move, and required the retirement.
 
-**Result.** It is outside the promises, which need 4 honest holders. The manual states this outcome: a drain that finds such a payment leaves its auditor leaving, and `--lost` retires it.
-The same holds after the retention has erased the payment, which a model tester of the operator's tools saw. The ledger and the checker are unchanged.
+**Result.** It is outside the promises, which need 4 honest holders. The checker is unchanged. The ledger now [retires such a leaver](bug-stranded-leaver-stays.md).

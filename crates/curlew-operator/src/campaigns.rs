@@ -82,7 +82,8 @@ pub async fn follow_campaigns(
         if let Some(drain) = selected().find(is_stranded_drain).filter(|_| !was_final) {
             bail!(
                 "{} transactions have fewer than 4 holders and cannot move, so the auditor is not \
-                 retired; --lost retires it regardless",
+                 retired until they are repaired, erased or written off; --lost retires it \
+                 regardless",
                 drain.stranded_count
             );
         }

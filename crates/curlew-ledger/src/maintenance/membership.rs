@@ -58,7 +58,8 @@ enum Leaver {
     Erasing {
         end_ms: u64,
     },
-    /// Some rows could not move, so its shares may still be needed. Only a declared loss retires it.
+    /// Some rows could not move, so its shares may be needed until those rows are gone. Before the
+    /// revised rules, only a declared loss retires it.
     Stranded,
 }
 
@@ -192,6 +193,13 @@ impl Membership {
                         Some(0) => Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS },
                         _ => Leaver::Stranded,
                     };
+                }
+                Leaver::Stranded if context.network.has_revised_rules() => {
+                    if resharing.is_drained(auditor) {
+                        *leaver = Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS };
+                    } else {
+                        resharing.repeat_untracked_drain(context, auditor);
+                    }
                 }
                 Leaver::Erasing { end_ms } if now_ms >= end_ms => {
                     retirements.push(RosterChange::RetireAuditor(auditor));

@@ -18,5 +18,6 @@ mod progress;
 mod retries;
 mod seven_firms;
 mod stranded;
+mod stranded_leavers;
 mod support;
 mod tags;

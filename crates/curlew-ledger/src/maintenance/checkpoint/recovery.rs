@@ -48,6 +48,7 @@ impl Checkpoints {
                 avoided: context.network.auditors().filter(is_absent).collect(),
                 positions: None,
                 deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
+                is_repeated_drain: false,
             };
             task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
         }

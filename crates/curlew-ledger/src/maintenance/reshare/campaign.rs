@@ -42,6 +42,9 @@ pub(crate) struct Scope {
     pub(crate) positions: Option<PositionSet>,
     /// For a checkpoint's repair, a ledger time and the repair mode of the jobs that start after it.
     pub(crate) deadline: Option<(u64, RepairMode)>,
+    /// Whether an earlier drain of `avoided` has found stranded rows.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(crate) is_repeated_drain: bool,
 }
 
 /// What one job achieved.

@@ -10,6 +10,7 @@ mod attempt;
 mod campaign;
 mod deferral;
 mod disputes;
+mod drains;
 mod evidence;
 mod planning;
 mod scheduling;
@@ -34,6 +35,7 @@ use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
 use self::deferral::DeferredRepair;
 use self::disputes::Disputes;
+use self::drains::StrandedRows;
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -86,6 +88,8 @@ pub(crate) struct Resharing {
     has_withdrawn_loss: bool,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     disputes: Disputes,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    stranded_rows: StrandedRows,
 }
 
 impl Default for Resharing {
@@ -107,6 +111,7 @@ impl Default for Resharing {
             deferred_repairs: BTreeMap::new(),
             has_withdrawn_loss: false,
             disputes: Disputes::default(),
+            stranded_rows: StrandedRows::default(),
         }
     }
 }
@@ -288,6 +293,7 @@ impl Resharing {
             &mut environment,
             |_, job, attempt, progress| ended.push((job, attempt, progress)),
         );
+        let mut moved = Vec::new();
         for (job, attempt, mut progress) in ended {
             attempt.record_evidence(context, &job, &mut progress, &mut self.suspects);
             self.record_conflicting_rows(&progress);
@@ -299,8 +305,14 @@ impl Resharing {
             }
             if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
                 campaign.running_job_count -= 1;
+                let previous_count = campaign.status.stranded_count;
                 campaign.record_progress(context, attempt.task, &progress);
+                if campaign.status.stranded_count > previous_count {
+                    let positions = &attempt.assignment.stranded_positions;
+                    self.stranded_rows.add_positions(attempt.campaign, positions);
+                }
             }
+            moved.push(progress.moved);
         }
         self.dispute_overdue_rows(context);
         for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
@@ -314,6 +326,7 @@ impl Resharing {
                 .push_front(CampaignStatus { end_time_ms: Some(now_ms), ..campaign.status });
             truncate_finished(context.network, &mut self.finished);
         }
+        self.update_stranded_counts(context, &moved);
     }
 
     /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,

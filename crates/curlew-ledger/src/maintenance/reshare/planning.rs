@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::{Plan, RepairMode, Selector, Start};
+use curlew_messages::maintenance::reshare::{Plan, Purpose, RepairMode, Selector, Start};
 use curlew_messages::maintenance::{JobId, PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
 use serde::{Deserialize, Serialize};
 
 use super::campaign::Campaign;
+use super::drains::MAX_TRACKED_COUNT;
 use super::suspects::Suspects;
 use super::task::{ReshareTask, Strategy};
 use crate::maintenance::Context;
@@ -61,6 +62,9 @@ pub(super) struct Assignment {
     /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) needs_census: bool,
+    /// For a drain, the highest positions in `stranded_count`.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) stranded_positions: Vec<u64>,
 }
 
 /// What is fixed at the start of a job.
@@ -75,6 +79,11 @@ pub(super) struct Planner {
     ambiguous: Vec<AuditorId>,
     repair_mode: RepairMode,
     max_row_count: usize,
+    /// Whether the job is part of a drain, under the revised rules.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    is_drain: bool,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    is_repeated_drain: bool,
 }
 
 /// The faults that the ledger knows when the claims are complete.
@@ -122,7 +131,7 @@ fn compute_max_range_length(context: &Context<'_>, receivers: &BTreeSet<AuditorI
 impl Planner {
     pub(super) fn new(
         context: &Context<'_>,
-        Campaign { scope, window, .. }: &Campaign,
+        Campaign { status, scope, window, .. }: &Campaign,
         start: &Start,
         strategy: Strategy,
         suspects: &Suspects,
@@ -147,6 +156,8 @@ impl Planner {
             repair_mode: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
                 .map_or(RepairMode::Normal, |(_, repair_mode)| repair_mode),
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
+            is_drain: network.has_revised_rules() && matches!(status.purpose, Purpose::Drain(_)),
+            is_repeated_drain: scope.is_repeated_drain,
         }
     }
 
@@ -283,6 +294,8 @@ impl Planner {
         let absent =
             self.expected.iter().chain(&self.evicted).filter(|id| !claims.contains_key(id));
         let absent_firm_count = count_firms(network, absent.clone().copied());
+        let has_absent_leaver =
+            self.is_drain && absent.clone().any(|id| self.selector.avoided.contains(id));
         let missing_firm_count =
             count_firms(network, absent.chain(&self.lost).chain(corrupt).copied());
         let sets = claims.iter().map(|(&id, set)| (id, set));
@@ -333,7 +346,15 @@ impl Planner {
         if !self.selector.avoided.is_empty() {
             let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
             let held = held.flat_map(|set| set.iter_range(task.range.clone()));
-            stranded = held.filter(|position| positions.binary_search(position).is_err()).collect();
+            if !has_absent_leaver {
+                stranded.clear();
+            }
+            stranded.extend(held.filter(|position| positions.binary_search(position).is_err()));
+        }
+        if self.is_drain {
+            stranded.retain(|&position| !context.inventory.is_empty_position(position));
+            stranded.sort_unstable();
+            stranded.dedup();
         }
         if network.has_revised_rules() && !stranded.is_empty() {
             let is_confirmed = context.inventory.remove_false_claims(
@@ -346,7 +367,19 @@ impl Planner {
             let is_doubtful = |position: &u64| {
                 usize::from(counts[(position - task.range.start) as usize]) <= MAX_LYING_FIRM_COUNT
             };
-            assignment.needs_census = !is_confirmed && stranded.iter().any(is_doubtful);
+            // A census also queries the history, which has the write-offs of release 0.2.0.
+            assignment.needs_census =
+                !is_confirmed && (self.is_drain || stranded.iter().any(is_doubtful));
+        }
+        // An absent leaver may hold a row that this job or an earlier drain has found stranded.
+        let awaits_census = assignment.needs_census && task.details.unconfirmed_attempt_count == 0;
+        let has_stranded_row = !stranded.is_empty() && !awaits_census;
+        if has_absent_leaver && (has_stranded_row || self.is_repeated_drain) {
+            assignment.uncertain_count = assignment.uncertain_count.max(1);
+        }
+        if self.is_drain {
+            let first_tracked = stranded.len().saturating_sub(MAX_TRACKED_COUNT);
+            assignment.stranded_positions = stranded[first_tracked..].to_vec();
         }
         assignment.stranded_count = stranded.len() as u64;
         Assignment {

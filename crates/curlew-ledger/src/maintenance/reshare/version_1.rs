@@ -65,6 +65,7 @@ impl From<Resharing> for super::Resharing {
             deferred_repairs: Default::default(),
             has_withdrawn_loss: false,
             disputes: Default::default(),
+            stranded_rows: Default::default(),
         }
     }
 }

@@ -54,6 +54,8 @@ fn plan_job(
         ambiguous: Vec::new(),
         repair_mode: RepairMode::Normal,
         max_row_count: usize::MAX,
+        is_drain: false,
+        is_repeated_drain: false,
     };
     let bounds = ClaimBounds { has_unacknowledged_seats: false, liar_count: 2 };
     let faults = KnownFaults { suspects: &Suspects::default(), corrupt: &[], bounds };

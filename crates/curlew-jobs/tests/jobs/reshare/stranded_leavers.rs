@@ -1,0 +1,269 @@
+//! A leaver is retired once its stranded rows have moved, expired or been written off, and no earlier.
+
+use curlew_messages::NodeId;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose, ResharePost};
+use curlew_messages::maintenance::{Departure, LostTransaction, Motion, PostBody, Schedule};
+use curlew_rules::MemberId;
+use curlew_sim::{Config, DiskState, Simulation};
+use curlew_store::vault::{Change, Vault};
+
+use super::disks::restart_auditors;
+use crate::support::{
+    TIMEOUT_MS, crash_auditors, decide_motion, erase_disks, run_until, start_with_payments,
+};
+
+const PAYMENT_COUNT: u64 = 5;
+const LEAVER: AuditorId = AuditorId(0);
+const LOST: [AuditorId; 4] = [AuditorId(1), AuditorId(2), AuditorId(3), AuditorId(4)];
+const NO_CHECKPOINTS_MS: u64 = u64::MAX / 2;
+
+/// Returns 7 firms of one auditor, each of which holds every row, and a replacement for [`LEAVER`].
+fn create_config(has_revised_rules: bool) -> Config {
+    let schedule = Schedule { checkpoint_interval_ms: NO_CHECKPOINTS_MS, ..Schedule::default() };
+    let spare_auditor_firms = vec![FirmId(0)];
+    Config { schedule, spare_auditor_firms, has_revised_rules, ..Config::new(0, 7) }
+}
+
+fn is_retired(simulation: &Simulation) -> bool {
+    !simulation.network().is_current(NodeId::Auditor(LEAVER))
+}
+
+/// Returns the latest drain of [`LEAVER`].
+fn find_drain(simulation: &Simulation) -> Option<CampaignStatus> {
+    let is_selected =
+        |it: &CampaignStatus| matches!(&it.purpose, Purpose::Drain(ids) if ids.contains(&LEAVER));
+    simulation.get_status().campaigns.into_iter().find(is_selected)
+}
+
+#[track_caller]
+fn wait_for_stranded_count(simulation: &mut Simulation, expected_count: u64) {
+    let has_count = |simulation: &Simulation| {
+        find_drain(simulation)
+            .is_some_and(|it| it.end_time_ms.is_some() && it.stranded_count == expected_count)
+    };
+    assert!(run_until(simulation, TIMEOUT_MS, has_count), "{:?}", find_drain(simulation));
+}
+
+#[track_caller]
+fn assert_leaver_stays(simulation: &mut Simulation) {
+    assert!(!run_until(simulation, 60_000, is_retired));
+}
+
+#[track_caller]
+fn wait_for_retirement(simulation: &mut Simulation) {
+    assert!(run_until(simulation, TIMEOUT_MS, is_retired), "{:?}", find_drain(simulation));
+}
+
+/// Backs up and erases the disks of [`LOST`], and replaces [`LEAVER`]. Its drain strands every row.
+fn strand_leaver(simulation: &mut Simulation) {
+    LOST.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+    erase_disks(simulation, &LOST);
+    simulation.run_for(5000);
+    let row_count = simulation.get_vault(LEAVER).list_all_rows().len() as u64;
+    simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+    wait_for_stranded_count(simulation, row_count);
+    assert!(!run_until(simulation, 10_000, is_retired));
+}
+
+fn start_with_stranded_leaver(has_revised_rules: bool) -> Simulation {
+    let config = create_config(has_revised_rules);
+    let mut simulation = start_with_payments(config, PAYMENT_COUNT as usize);
+    strand_leaver(&mut simulation);
+    simulation
+}
+
+fn write_off(simulation: &mut Simulation, position: u64) {
+    let is_lost = |it: &Simulation| it.get_status().blockage.lost.contains(&position);
+    assert!(run_until(simulation, TIMEOUT_MS, is_lost));
+    let (first_position, batch) = simulation.batches().range(..=position).next_back().unwrap();
+    let terms = batch.records[(position - first_position) as usize].terms;
+    let transaction = LostTransaction { position, member: batch.batch.member, terms };
+    decide_motion(simulation, &Motion::WriteOff(vec![transaction])).unwrap();
+}
+
+fn start_checkpoints(simulation: &mut Simulation) {
+    let schedule = Schedule { checkpoint_interval_ms: 2000, ..Schedule::default() };
+    decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
+}
+
+#[test]
+fn leaver_is_retired_after_returned_disks_have_repaired_its_stranded_rows() {
+    let simulation = &mut start_with_stranded_leaver(true);
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_retirement(simulation);
+    assert_eq!(find_drain(simulation).unwrap().stranded_count, 0);
+    let rows = simulation.list_rows();
+    assert_eq!(rows.len() as u64, PAYMENT_COUNT);
+    assert!(rows.values().all(|rows| rows.iter().map(|(id, _)| id.0).eq(1..=7)));
+}
+
+#[test]
+fn leaver_stays_without_a_further_drain_while_one_row_is_stranded() {
+    let mut simulation = start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    for auditor in LOST {
+        let vault = simulation.get_vault(auditor);
+        vault.apply(vault.get_height(), &[Change::Erase(3..4)]).unwrap();
+    }
+    let simulation = &mut simulation;
+    strand_leaver(simulation);
+    let drain = find_drain(simulation).unwrap().id;
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_stranded_count(simulation, 1);
+    simulation.submit_payments(MemberId(0), 3, 3);
+    decide_motion(simulation, &Motion::Refresh).unwrap();
+    assert_leaver_stays(simulation);
+    crash_auditors(simulation, &[LEAVER]);
+    assert_leaver_stays(simulation);
+    assert_eq!(find_drain(simulation).map(|it| (it.id, it.stranded_count)), Some((drain, 1)));
+}
+
+#[test]
+fn leaver_is_retired_after_the_last_write_off_of_its_stranded_rows() {
+    let simulation = &mut start_with_stranded_leaver(true);
+    start_checkpoints(simulation);
+    (1..PAYMENT_COUNT).for_each(|position| write_off(simulation, position));
+    wait_for_stranded_count(simulation, 1);
+    assert_leaver_stays(simulation);
+    write_off(simulation, PAYMENT_COUNT);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn written_off_rows_keep_no_later_leaver() {
+    for has_revised_rules in [true, false] {
+        let simulation = &mut start_with_payments(create_config(has_revised_rules), 1);
+        erase_disks(simulation, &LOST);
+        start_checkpoints(simulation);
+        write_off(simulation, 1);
+        if !has_revised_rules {
+            simulation.activate_revised_rules();
+        }
+        simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+        wait_for_retirement(simulation);
+    }
+}
+
+#[test]
+fn leaver_is_retired_after_its_stranded_payments_and_totals_are_erased() {
+    let simulation = &mut start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    start_checkpoints(simulation);
+    // Flows are dropped once two checkpoints cover them.
+    for _ in 0..3 {
+        simulation.submit_payments(MemberId(0), 1, 3);
+        simulation.run_for(8000);
+    }
+    let lost_end = simulation.get_status().positions.end;
+    strand_leaver(simulation);
+    simulation.submit_payments(MemberId(0), 1, 3);
+    let has_lost_totals = |it: &Simulation| !it.get_status().blockage.lost.is_empty();
+    assert!(run_until(simulation, TIMEOUT_MS, has_lost_totals));
+    decide_motion(simulation, &Motion::WriteOffTotals(1, Vec::new())).unwrap();
+    for _ in 0..3 {
+        simulation.submit_payments(MemberId(0), 1, 3);
+        simulation.run_for(8000);
+    }
+    wait_for_stranded_count(simulation, lost_end - 1);
+    assert_leaver_stays(simulation);
+    let schedule = Schedule { retention_ms: Some(1000), ..simulation.get_status().schedule };
+    decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
+    wait_for_retirement(simulation);
+    assert!(simulation.get_status().positions.start >= lost_end);
+}
+
+#[test]
+fn leaver_that_was_stranded_before_the_upgrade_is_drained_once_more() {
+    let simulation = &mut start_with_stranded_leaver(false);
+    let earlier_drain = find_drain(simulation).unwrap().id;
+    simulation.activate_revised_rules();
+    assert_leaver_stays(simulation);
+    let drain = find_drain(simulation).unwrap();
+    assert!(drain.id > earlier_drain && drain.stranded_count == PAYMENT_COUNT, "{drain:?}");
+    assert_leaver_stays(simulation);
+    assert_eq!(find_drain(simulation), Some(drain));
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn repeated_drain_starts_only_while_the_leaver_reports() {
+    let simulation = &mut start_with_stranded_leaver(false);
+    let earlier_drain = find_drain(simulation).unwrap();
+    let crash = crash_auditors(simulation, &[LEAVER]);
+    simulation.run_for(10_000);
+    simulation.activate_revised_rules();
+    assert_leaver_stays(simulation);
+    assert_eq!(find_drain(simulation), Some(earlier_drain));
+    simulation.end_fault(crash);
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn repeated_drain_waits_for_the_claim_of_the_leaver() {
+    let simulation = &mut start_with_payments(create_config(false), 1);
+    // The row keeps 2 holders, so an absent leaver cannot be its fourth.
+    let vault = simulation.get_vault(AuditorId(5));
+    vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+    strand_leaver(simulation);
+    simulation.set_post_filter(|post| {
+        post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
+    });
+    simulation.activate_revised_rules();
+    assert_leaver_stays(simulation);
+    assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
+    simulation.set_post_filter(|_| true);
+    wait_for_stranded_count(simulation, 1);
+}
+
+#[test]
+fn leaver_is_retired_after_the_loss_of_the_other_leaver_that_held_the_stranded_row() {
+    let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+    let simulation = &mut start_with_payments(config, 1);
+    let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
+    let other = simulation.network().auditors().find(|id| !holders.contains(id)).unwrap();
+    erase_disks(simulation, &holders[3..]);
+    simulation.run_for(5000);
+    simulation.change_auditors(0, &[holders[0], other], Departure::Drain);
+    let has_retired_other = |it: &Simulation| !it.network().is_current(NodeId::Auditor(other));
+    assert!(!run_until(simulation, 30_000, has_retired_other));
+    simulation.change_auditors(0, &holders[..1], Departure::Loss { is_forced: true });
+    assert!(run_until(simulation, TIMEOUT_MS, has_retired_other));
+}
+
+#[test]
+fn leaver_with_more_stranded_rows_than_the_ledger_tracks_is_retired_after_their_repair() {
+    let simulation = &mut start_with_payments(create_config(true), 1100);
+    for auditor in LOST {
+        let vault = simulation.get_vault(auditor);
+        vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+    }
+    strand_leaver(simulation);
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_stranded_count(simulation, 1);
+    assert_leaver_stays(simulation);
+    start_checkpoints(simulation);
+    write_off(simulation, 1);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn absent_leaver_is_not_retired_while_it_may_hold_a_stranded_row() {
+    for holds_row in [true, false] {
+        let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+        let simulation = &mut start_with_payments(config, 1);
+        let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
+        let other = simulation.network().auditors().find(|id| !holders.contains(id)).unwrap();
+        let leaver = if holds_row { holders[0] } else { other };
+        // The row keeps 2 holders, so the leaver cannot be its fourth.
+        erase_disks(simulation, &holders[2..]);
+        simulation.run_for(5000);
+        let crash = crash_auditors(simulation, &[leaver]);
+        simulation.change_auditors(0, &[leaver], Departure::Drain);
+        let has_retired = |it: &Simulation| !it.network().is_current(NodeId::Auditor(leaver));
+        assert!(!run_until(simulation, 60_000, has_retired));
+        simulation.end_fault(crash);
+        let is_retired = run_until(simulation, TIMEOUT_MS, has_retired);
+        assert_eq!(is_retired, !holds_row, "{:?}", simulation.get_status().campaigns);
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps the `stranded_count` of a drain current, so that its leavers are retired once those rows are gone.
+//!
+//! The ledger tracks the positions of a bounded number of them. A drain is repeated only if it still counts
+//! rows after the last tracked one is gone, so a row that stays stranded causes no job.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_messages::NodeId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose};
+use curlew_messages::maintenance::{Losses, PositionSet};
+use serde::{Deserialize, Serialize};
+
+use super::{Resharing, Scope};
+use crate::maintenance::Context;
+
+/// The most tracked positions of one drain. The highest are kept, since they expire last.
+pub(super) const MAX_TRACKED_COUNT: usize = 1024;
+
+/// By drain, positions that its `stranded_count` includes.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StrandedRows(BTreeMap<CampaignId, BTreeSet<u64>>);
+
+impl StrandedRows {
+    pub(super) fn add_positions(&mut self, drain: CampaignId, positions: &[u64]) {
+        for &position in positions {
+            let tracked = self.0.entry(drain).or_default();
+            tracked.insert(position);
+            if tracked.len() > MAX_TRACKED_COUNT {
+                tracked.pop_first();
+            }
+        }
+    }
+}
+
+/// Returns the auditors that `campaign` drains.
+fn get_leavers(campaign: &CampaignStatus) -> &[AuditorId] {
+    match &campaign.purpose {
+        Purpose::Drain(leavers) => leavers,
+        _ => &[],
+    }
+}
+
+impl Resharing {
+    /// Subtracts from each drain's `stranded_count` the tracked rows that are in `moved`, erased or written off.
+    pub(super) fn update_stranded_counts(&mut self, context: &Context<'_>, moved: &[PositionSet]) {
+        let is_current = |&id: &AuditorId| context.network.is_current(NodeId::Auditor(id));
+        self.stranded_rows.0.retain(|&id, tracked| {
+            let running = self.campaigns.values_mut().map(|campaign| &mut campaign.status);
+            let drain = running.chain(&mut self.finished).find(|it| it.id == id);
+            let Some(drain) = drain.filter(|it| get_leavers(it).iter().any(is_current)) else {
+                return false;
+            };
+            let mut cursors = Vec::from_iter(moved.iter().map(PositionSet::to_cursor));
+            let is_gone = |&position: &u64| {
+                context.inventory.is_empty_position(position)
+                    || cursors.iter_mut().any(|contains| contains(position))
+            };
+            drain.stranded_count -= tracked.extract_if(.., is_gone).count() as u64;
+            !tracked.is_empty()
+        });
+    }
+
+    /// Returns whether the latest drain of `leaver` has ended and counts no stranded row.
+    pub(crate) fn is_drained(&self, leaver: AuditorId) -> bool {
+        self.find_drain(leaver).is_some_and(|it| it.end_time_ms.is_some() && it.stranded_count == 0)
+    }
+
+    /// Replaces the finished drain of `leaver` with a new one if no tracked row shows that its leavers must stay.
+    /// Release 0.2.0 tracked none, and may have dropped the drain from `finished`.
+    pub(crate) fn repeat_untracked_drain(&mut self, context: &Context<'_>, leaver: AuditorId) {
+        let is_current = |&id: &AuditorId| context.network.is_current(NodeId::Auditor(id));
+        let drain = self.find_drain(leaver);
+        // The tracked rows may be those of a leaver that has since been declared lost.
+        let is_tracked = |it: &CampaignStatus| {
+            self.stranded_rows.0.contains_key(&it.id) && get_leavers(it).iter().all(is_current)
+        };
+        if drain.is_some_and(|it| it.end_time_ms.is_none() || is_tracked(it)) {
+            return;
+        }
+        let mut leavers = drain.map_or(vec![leaver], |it| get_leavers(it).to_vec());
+        leavers.retain(is_current);
+        // A leaver that has started without its volume would claim none of the rows on it.
+        if leavers.iter().any(|&id| context.is_unresponsive(id) || self.has_undeclared_loss(id)) {
+            return;
+        }
+        self.finished.retain(|it| !get_leavers(it).contains(&leaver));
+        let scope =
+            Scope { is_repeated_drain: true, ..self.create_full_scope(context, leavers.clone()) };
+        self.start_campaign(context, Purpose::Drain(leavers), scope, Losses::default());
+    }
+
+    fn find_drain(&self, leaver: AuditorId) -> Option<&CampaignStatus> {
+        let running = self.campaigns.values().map(|campaign| &campaign.status);
+        running.chain(&self.finished).find(|it| get_leavers(it).contains(&leaver))
+    }
+}
