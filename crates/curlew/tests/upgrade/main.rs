@@ -12,3 +12,4 @@ mod lost_payments;
 mod members;
 mod release_0_2;
 mod stuck_reaudits;
+mod unnoticed_losses;
