@@ -52,7 +52,8 @@ impl QueryResponder {
     }
 }
 
-/// Returns `None` until `replay` has the settlement of every batch in the range of `query`.
+/// Returns `None` until `replay` has the settlement of every batch in the range of `query`, and the height
+/// that its filter names.
 fn select_positions(
     query: HistoryQuery,
     replay: &Replay,
@@ -65,7 +66,9 @@ fn select_positions(
             break;
         }
         let unselected = match query.filter {
-            PositionFilter::WithoutPayment => batch.accepted - batch.statements,
+            PositionFilter::WithoutPayment | PositionFilter::WithoutPaymentOrReaudited { .. } => {
+                batch.accepted - batch.statements
+            }
             PositionFilter::WithoutRow => batch.verdicts.indices(),
         };
         let selected = (0..batch.size).filter(|&index| !unselected.contains(index));
@@ -73,8 +76,23 @@ fn select_positions(
         positions.extend(selected.filter(|position| range.contains(position)));
         let first_height = *first_height.get_or_insert(batch.heights[0]);
         if batch.first_position + batch.size as u64 >= range.end {
-            if query.filter == PositionFilter::WithoutRow {
-                positions.extend(list_write_offs(range, first_height, replay, source)?);
+            match query.filter {
+                PositionFilter::WithoutPayment => {}
+                PositionFilter::WithoutRow => {
+                    positions.extend(list_write_offs(range, first_height, replay, source)?);
+                }
+                PositionFilter::WithoutPaymentOrReaudited { height, .. }
+                    if replay.height() < height =>
+                {
+                    break;
+                }
+                PositionFilter::WithoutPaymentOrReaudited { rule, policy_version, .. } => {
+                    positions.extend(replay.index().list_reaudited_positions(
+                        rule,
+                        policy_version,
+                        range,
+                    )?);
+                }
             }
             return Ok(Some(positions.into_iter().collect()));
         }

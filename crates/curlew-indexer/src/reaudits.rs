@@ -202,6 +202,20 @@ impl Index {
         Ok(())
     }
 
+    /// Returns those of `positions` that have a verdict of the re-audit, in no particular order.
+    pub fn list_reaudited_positions(
+        &self,
+        rule: Rule,
+        policy_version: u64,
+        positions: Range<u64>,
+    ) -> io::Result<Vec<u64>> {
+        let mut reaudited = Vec::new();
+        for recording in self.scan_all_recordings(rule, policy_version, positions.clone()) {
+            reaudited.extend(iter_results(&recording?, positions.clone()).map(|it| it.position));
+        }
+        Ok(reaudited)
+    }
+
     /// Returns the event that recorded the re-audit verdict of `position`.
     pub fn find_reaudit_recording(
         &self,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::FirmId;
 use crate::maintenance::PositionSet;
+use crate::maintenance::reaudit::Rule;
 
 /// The most positions of one query. Its answer then has at most 33 KB.
 const MAX_QUERY_LENGTH: u64 = 1 << 18;
@@ -17,6 +18,15 @@ pub enum PositionFilter {
     WithoutPayment,
     /// Refused and written-off positions.
     WithoutRow,
+    /// Those of [`Self::WithoutPayment`], and those that have a verdict of one re-audit.
+    WithoutPaymentOrReaudited {
+        /// The rule of the re-audit.
+        rule: Rule,
+        /// Its policy version.
+        policy_version: u64,
+        /// No later block has a verdict in the query's range. A node answers once its history has this one.
+        height: u64,
+    },
 }
 
 /// Asks the ledger nodes for some positions of a range in which every batch is settled.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use curlew_crypto::THRESHOLD;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reaudit::RuleVersion;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
 use curlew_messages::{Committee, Network, codec};
 
@@ -95,6 +96,15 @@ impl MainPath<'_> {
     /// Whether more firms are slow than can lie, so that the network is short of capacity.
     pub(crate) fn is_congested(&self) -> bool {
         count_firms(self.network, self.slow.iter().copied()) >= THRESHOLD
+    }
+
+    /// Whether the policy of `rule_version` has the same parts for its rule as the one in force.
+    pub(crate) fn has_current_rule(&self, rule_version: RuleVersion) -> bool {
+        self.policy.is_some_and(|current| {
+            let first_version = self.rule_versions.get_version(rule_version.rule);
+            rule_version.policy == current
+                || (first_version..current.version).contains(&rule_version.policy.version)
+        })
     }
 
     /// The position below which every batch is settled.

@@ -2,6 +2,7 @@
 
 use curlew_messages::FirmId;
 use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::AuditorId;
 use curlew_messages::history_query::{HistoryQuery, HistoryReport, PositionFilter};
 use curlew_messages::maintenance::{PositionSet, Schedule};
 use curlew_rules::MemberId;
@@ -11,6 +12,9 @@ use curlew_store::vault::{Change, Vault};
 use super::*;
 use crate::reshare::disks::restart_auditors;
 use crate::support::submit_refused_payments;
+
+/// With those that `submit_refused_payments` submits until they are accepted.
+const TOTAL_PAYMENT_COUNT: usize = PAYMENT_COUNT + 4;
 
 fn erase_shares(simulation: &Simulation, position: u64, share_count: usize) {
     for &(holder, _) in &simulation.list_rows()[&position][..share_count] {
@@ -84,4 +88,71 @@ fn skipped_payments_get_their_verdicts_after_their_holders_volumes_return() {
     restart_auditors(simulation, &holders, DiskState::Old, 60_000);
     let status = wait_until_finished(simulation);
     assert_eq!((status.verdict_count, status.stranded_count), (5, 0), "the payments stay skipped");
+}
+
+/// Returns a network whose re-audit has skipped the payments of the returned auditors, which run without their
+/// volumes, and has evaluated those of the others.
+fn start_with_skipped_payments(config: Config) -> (Simulation, Vec<AuditorId>, RuleVersion) {
+    let mut simulation = start_with_new_policy(config);
+    submit_refused_payments(&mut simulation);
+    let holders = Vec::from_iter(simulation.network().auditors().take(4));
+    holders.iter().for_each(|&holder| simulation.back_up_disk(holder));
+    restart_auditors(&mut simulation, &holders, DiskState::Empty, 10_000);
+    let (verdict_count, stranded_count) = run_reaudit(&mut simulation);
+    assert!(verdict_count > 4 && stranded_count > 0, "{verdict_count}, {stranded_count}");
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    (simulation, holders, rule_version)
+}
+
+/// Checks that each accepted payment has exactly one verdict, and that it is the right one.
+fn assert_reaudit_is_complete(simulation: &mut Simulation, rule_version: RuleVersion) {
+    let status = wait_until_finished(simulation);
+    let expected = evaluate_plaintext(simulation, TOTAL_PAYMENT_COUNT, rule_version);
+    let list_results = |verdicts: &[Verdict]| {
+        Vec::from_iter(verdicts.iter().map(|verdict| (verdict.position, verdict.passes)))
+    };
+    let actual = simulation.list_reaudit_verdicts(rule_version);
+    assert_eq!(list_results(&actual), list_results(&expected));
+    let failure_count = expected.iter().filter(|verdict| !verdict.passes).count();
+    assert_eq!(
+        (status.verdict_count, status.failure_count, status.stranded_count),
+        (expected.len() as u64, failure_count as u64, 0)
+    );
+}
+
+#[test]
+fn skipped_payments_are_retried_unless_the_parts_of_their_rule_have_changed() {
+    for changes_list in [false, true] {
+        let (mut simulation, holders, rule_version) =
+            start_with_skipped_payments(Config::new(1, 8));
+        let simulation = &mut simulation;
+        let status = wait_until_finished(simulation);
+        let mut keys = simulation.policies()[1].sanctions_keys().to_vec();
+        keys.truncate(keys.len() - usize::from(changes_list));
+        let limit_rows = create_limits(simulation, |_| 1);
+        put_policy_in_force(simulation, limit_rows, keys);
+        restart_auditors(simulation, &holders, DiskState::Old, 60_000);
+        match changes_list {
+            true => assert_eq!(wait_until_finished(simulation), status),
+            false => assert_reaudit_is_complete(simulation, rule_version),
+        }
+    }
+}
+
+#[test]
+fn payments_that_were_skipped_before_the_upgrade_are_retried_although_their_blocks_are_pruned() {
+    for block_retention_ms in [None, Some(8000)] {
+        let config = Config { has_revised_rules: false, block_retention_ms, ..Config::new(1, 8) };
+        let (mut simulation, holders, rule_version) = start_with_skipped_payments(config);
+        let simulation = &mut simulation;
+        let height = simulation.get_status().height;
+        let is_pruned = |it: &Simulation| it.get_floor().height > height;
+        assert!(block_retention_ms.is_none() || run_until(simulation, TIMEOUT_MS, is_pruned));
+        simulation.activate_revised_rules();
+        simulation.run_for(20_000);
+        let status = wait_until_finished(simulation);
+        assert_eq!(status.verdict_count + status.stranded_count, TOTAL_PAYMENT_COUNT as u64);
+        restart_auditors(simulation, &holders, DiskState::Old, 60_000);
+        assert_reaudit_is_complete(simulation, rule_version);
+    }
 }

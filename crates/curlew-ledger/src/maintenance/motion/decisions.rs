@@ -8,7 +8,7 @@ use curlew_messages::maintenance::{
 };
 use curlew_messages::{Network, NodeId};
 
-use super::subjects::{StateView, has_current_rule};
+use super::subjects::StateView;
 use crate::Instant;
 use crate::approval_book::{Record, Values};
 use crate::maintenance::{Context, Services};
@@ -45,7 +45,9 @@ impl Services {
             self.decide_motions(context);
         }
         self.motions.book.void_pending(context.now.height, |motion| {
-            motion.get_reaudit().is_some_and(|request| !has_current_rule(context, request))
+            motion
+                .get_reaudit()
+                .is_some_and(|request| !context.has_current_rule(request.rule_version))
         });
         let receipts = self.motions.book.take_receipts();
         context.events.extend(receipts.into_iter().map(MaintenanceEvent::ApprovalReceipt));

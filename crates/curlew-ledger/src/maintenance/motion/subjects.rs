@@ -247,7 +247,8 @@ impl StateView<'_> {
 
     /// Gives `request` the policy in force if that has the same parts for its rule, and returns its item.
     fn update_reaudit(&self, subject: Subject, request: &mut Request) -> Item {
-        let Some(policy) = self.context.policy.filter(|_| has_current_rule(self.context, request))
+        let Some(policy) =
+            self.context.policy.filter(|_| self.context.has_current_rule(request.rule_version))
         else {
             return Item::new(subject, request, false);
         };
@@ -266,7 +267,8 @@ impl StateView<'_> {
     ) -> Option<(Option<u64>, Option<u64>)> {
         let Self { services, context, .. } = *self;
         let (rule, range) = (reaudit.rule_version.rule, &reaudit.range);
-        let version = context.policy.filter(|_| has_current_rule(context, reaudit))?.version;
+        let version =
+            context.policy.filter(|_| context.has_current_rule(reaudit.rule_version))?.version;
         let stored = range.start.max(services.resharing.retained_start)
             ..range.end.min(context.next_position);
         if stored.is_empty() {
@@ -294,18 +296,6 @@ impl StateView<'_> {
     fn is_cancelled(&self, rule: Rule, version: u64) -> bool {
         self.find_status(rule, version).is_some_and(|status| status.count_cancelled() > 0)
     }
-}
-
-/// Whether the policy of `request` has the same parts for its rule as the one in force.
-pub(super) fn has_current_rule(
-    context: &Context<'_>,
-    Request { rule_version, .. }: &Request,
-) -> bool {
-    context.policy.is_some_and(|current| {
-        let first_version = context.rule_versions.get_version(rule_version.rule);
-        rule_version.policy == current
-            || (first_version..current.version).contains(&rule_version.policy.version)
-    })
 }
 
 fn count_items(motion: &Motion) -> usize {

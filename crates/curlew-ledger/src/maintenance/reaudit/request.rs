@@ -108,7 +108,7 @@ impl Reaudit {
             multiplication_budget: BUDGET.initial_size,
             skipped: VecDeque::new(),
             first_preemption_ms: None,
-            stranded: Default::default(),
+            stranded: stranded::StrandedPayments::new(context),
         }
     }
 

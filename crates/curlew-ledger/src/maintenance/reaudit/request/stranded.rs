@@ -3,6 +3,7 @@
 
 use curlew_messages::history_query::{HistoryQuery, PositionFilter};
 use curlew_messages::maintenance::PositionSet;
+use curlew_messages::maintenance::reaudit::RuleVersion;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_SKIPPED_SET_COUNT, Reaudit, ReauditTask, find_span};
@@ -52,6 +53,17 @@ pub(in crate::maintenance::reaudit) struct StrandedPayments {
     due_count: usize,
     /// Whether shares have returned since the latest retries became due.
     pub(in crate::maintenance::reaudit) has_returned_shares: bool,
+    /// Whether the re-audit began under the revised rules, or its recount has started. The earlier rules kept
+    /// only an estimate of the number of stranded payments.
+    has_positions: bool,
+    /// During the recount, the height at which it started.
+    recount_height: Option<u64>,
+}
+
+impl StrandedPayments {
+    pub(super) fn new(context: &Context<'_>) -> Self {
+        Self { has_positions: context.network.has_revised_rules(), ..Self::default() }
+    }
 }
 
 impl Reaudit {
@@ -60,11 +72,14 @@ impl Reaudit {
     pub(in crate::maintenance::reaudit) fn retry_stranded(&mut self, context: &mut Context<'_>) {
         if self.is_cancelled
             || !self.is_finished()
-            || Some(self.rule_version().policy) != context.policy
+            || !context.has_current_rule(self.rule_version())
         {
             return;
         }
-        let StrandedPayments { sets, due_count, has_returned_shares } = &mut self.stranded;
+        if self.stranded.has_returned_shares && !self.stranded.has_positions {
+            return self.start_recount(context);
+        }
+        let StrandedPayments { sets, due_count, has_returned_shares, .. } = &mut self.stranded;
         if std::mem::take(has_returned_shares) {
             *due_count = sets.len();
         }
@@ -78,13 +93,37 @@ impl Reaudit {
         }
     }
 
+    /// Treats all requested positions as skipped, until the history has shown which payments lack a verdict.
+    fn start_recount(&mut self, context: &mut Context<'_>) {
+        let requested = self.status.requested.iter();
+        self.skipped.extend(requested.map(|range| ReauditTask::new(range.clone(), None)));
+        self.status.stranded_count = 0;
+        self.stranded = StrandedPayments {
+            has_returned_shares: true,
+            recount_height: Some(context.now.height),
+            ..StrandedPayments::new(context)
+        };
+        self.emit_status(context);
+    }
+
     /// Adds the payments among the first skipped positions to `stranded_count`, once they are known.
     pub(in crate::maintenance::reaudit) fn count_stranded(&mut self, context: &mut Context<'_>) {
-        let mut has_changed = false;
+        let (mut has_changed, recount_height) = (false, self.stranded.recount_height);
+        let RuleVersion { rule, policy } = self.rule_version();
+        let filter = recount_height.map_or(PositionFilter::WithoutPayment, |height| {
+            PositionFilter::WithoutPaymentOrReaudited {
+                rule,
+                policy_version: policy.version,
+                height,
+            }
+        });
         while let Some(task) = self.skipped.front_mut() {
-            let query = HistoryQuery::new(PositionFilter::WithoutPayment, task.range.clone());
+            let query = HistoryQuery::new(filter, task.range.clone());
             let Some(others) = context.history_queries.poll_answer(query) else { break };
             let remainder = task.split_off(query.range().end);
+            if recount_height.is_some() {
+                task.details.get_or_insert_with(|| task.range.clone().collect());
+            }
             let payments = task.details.as_ref().map(|positions| positions.subtract(&others));
             self.status.stranded_count += match &payments {
                 Some(payments) => payments.len() as u64,
@@ -96,6 +135,7 @@ impl Reaudit {
             self.skipped.extend(remainder);
             has_changed = true;
         }
+        self.stranded.recount_height = recount_height.filter(|_| !self.skipped.is_empty());
         if has_changed {
             self.emit_status(context);
         }
