@@ -35,9 +35,9 @@ pub fn summarize_campaign(
         auditors: auditors.iter().map(|&id| network.get_name(NodeId::Auditor(id))).collect(),
         finished: campaign.end_time_ms.is_some(),
         percent: compute_percent(done, total),
-        moved_transactions: campaign.moved_count,
+        moved_transactions: campaign.count_moved_transactions(),
         awaiting_retry: campaign.exception_count,
-        stranded_transactions: campaign.stranded_count,
+        stranded_transactions: campaign.count_stranded_transactions(),
         unverified_transactions: campaign.unverified_count,
         failed_repair_tags: campaign.failed_tag_count,
         elapsed_seconds: elapsed_ms as f64 / 1000.0,
@@ -60,6 +60,8 @@ pub fn summarize_campaigns(status: &Status, network: &Network) -> Vec<CampaignSu
         failed_tag_count: 0,
         start_time_ms: status.time_ms,
         end_time_ms: None,
+        moved_totals_count: 0,
+        stranded_totals_count: 0,
     });
     let campaigns = deferred.chain(status.campaigns.iter().cloned());
     campaigns.map(|campaign| summarize_campaign(&campaign, network, status.time_ms)).collect()

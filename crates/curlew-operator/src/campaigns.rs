@@ -80,11 +80,14 @@ pub async fn follow_campaigns(
                 && it.stranded_count > 0
         };
         if let Some(drain) = selected().find(is_stranded_drain).filter(|_| !was_final) {
+            let rows = match drain.count_stranded_transactions() {
+                0 => "some daily totals".to_owned(),
+                count => format!("{count} transactions"),
+            };
             bail!(
-                "{} transactions have fewer than 4 holders and cannot move, so the auditor is not \
+                "{rows} have fewer than 4 holders and cannot move, so the auditor is not \
                  retired until they are repaired, erased or written off; --lost retires it \
-                 regardless",
-                drain.stranded_count
+                 regardless"
             );
         }
         if !wait || was_final && running.is_empty() {

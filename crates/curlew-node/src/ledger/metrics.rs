@@ -81,7 +81,11 @@ impl LedgerMetrics {
             (
                 "resharing_stranded_transactions",
                 "The most transactions that a recent campaign found with fewer than 4 holders",
-                campaigns.iter().map(|it| it.stranded_count).max().unwrap_or(0),
+                campaigns
+                    .iter()
+                    .map(CampaignStatus::count_stranded_transactions)
+                    .max()
+                    .unwrap_or(0),
             ),
             (
                 "checkpoint_lag_positions",

@@ -125,7 +125,6 @@ fn lost_auditors_are_repaired_and_a_refresh_moves_every_transaction() {
     wait_for_seven_holders(&cluster, PAYMENT_COUNT);
 
     let report = cluster.run_command("refresh --wait").expect_json();
-    // The count includes the rows of totals, if a checkpoint has stored any.
     let moved_count = report["campaigns"][0]["moved_transactions"].as_u64().unwrap();
     assert!(moved_count >= PAYMENT_COUNT as u64, "{report}");
     cluster.run_command("schedule set --retention 10ms").expect_error(&["at least 1000"]);

@@ -32,8 +32,10 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     check_reaudit(&cluster, &[2, 3, 5], read_answer);
     let new_payment_count = close_open_day(&cluster);
 
-    let refresh = cluster.run_command("refresh --wait").expect_json();
     let payment_count = read_answer("verdicts").as_array().unwrap().len() + new_payment_count;
+    // The refresh would skip a payment that a concurrent repair moves.
+    wait_for_holders(&cluster, payment_count);
+    let refresh = cluster.run_command("refresh --wait").expect_json();
     let campaign = &refresh["campaigns"][0];
     assert!(campaign["moved_transactions"].as_u64() >= Some(payment_count as u64), "{refresh}");
     for key in ["stranded_transactions", "unverified_transactions", "failed_repair_tags"] {

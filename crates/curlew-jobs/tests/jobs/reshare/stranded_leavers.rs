@@ -1,9 +1,12 @@
 //! A leaver is retired once its stranded rows have moved, expired or been written off, and no earlier.
 
+use curlew_indexer::job_summaries::summarize_campaign;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose, ResharePost};
-use curlew_messages::maintenance::{Departure, LostTransaction, Motion, PostBody, Schedule};
+use curlew_messages::maintenance::{
+    Departure, LostTransaction, Motion, PostBody, Schedule, TOTALS_START,
+};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Simulation};
 use curlew_store::vault::{Change, Vault};
@@ -266,4 +269,33 @@ fn absent_leaver_is_not_retired_while_it_may_hold_a_stranded_row() {
         let is_retired = run_until(simulation, TIMEOUT_MS, has_retired);
         assert_eq!(is_retired, !holds_row, "{:?}", simulation.get_status().campaigns);
     }
+}
+
+#[test]
+fn rows_of_totals_keep_a_leaver_but_count_as_no_transactions() {
+    let simulation = &mut start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    start_checkpoints(simulation);
+    simulation.run_for(20_000);
+    let totals_count = simulation.list_rows().range(TOTALS_START..).count() as u64;
+    assert!(totals_count > 0);
+    let get_counts = |simulation: &Simulation, campaign: CampaignStatus| {
+        let summary = summarize_campaign(&campaign, simulation.network(), 0);
+        (summary.moved_transactions, summary.stranded_transactions)
+    };
+    decide_motion(simulation, &Motion::Refresh).unwrap();
+    simulation.run_for(20_000);
+    let refresh = simulation.get_status().campaigns.remove(0);
+    assert_eq!(refresh.moved_count, PAYMENT_COUNT + totals_count);
+    assert_eq!(get_counts(simulation, refresh), (PAYMENT_COUNT, 0));
+
+    strand_leaver(simulation);
+    assert_eq!(get_counts(simulation, find_drain(simulation).unwrap()), (0, PAYMENT_COUNT));
+    let schedule = Schedule { retention_ms: Some(2000), ..simulation.get_status().schedule };
+    decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
+    wait_for_stranded_count(simulation, totals_count);
+    assert_eq!(get_counts(simulation, find_drain(simulation).unwrap()), (0, 0));
+    assert_leaver_stays(simulation);
+    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+    wait_for_retirement(simulation);
+    assert_eq!(find_drain(simulation).unwrap().stranded_totals_count, 0);
 }

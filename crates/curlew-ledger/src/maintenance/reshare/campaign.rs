@@ -143,6 +143,8 @@ impl Campaign {
             failed_tag_count: 0,
             start_time_ms: context.now.time_ms,
             end_time_ms: None,
+            moved_totals_count: 0,
+            stranded_totals_count: 0,
         };
         let (start_height, retries) = (context.now.height, Vec::new());
         Self {
@@ -368,7 +370,10 @@ impl Campaign {
             self.spacing = spacing.clamp(1000, MAX_SPACING);
         }
         let status = &mut self.status;
+        let is_totals_task =
+            task.range.start >= TOTALS_START && context.network.has_revised_rules();
         status.moved_count += progress.moved_count;
+        status.moved_totals_count += if is_totals_task { progress.moved_count } else { 0 };
         status.unverified_count += progress.unverified_count;
         let new_count = progress.failed_tag_count.saturating_sub(task.details.failed_tag_count);
         let pass_count = self.failed_tag_counts.entry(task.details.max_holder_count).or_default();
@@ -397,7 +402,9 @@ impl Campaign {
             || !is_last_pass && (task.retry.failure_count > 0 || has_only_failed_tags)
         {
             status.finished_position_count += task.len();
-            status.stranded_count += if is_last_pass { progress.stranded_count } else { 0 };
+            let stranded_count = if is_last_pass { progress.stranded_count } else { 0 };
+            status.stranded_count += stranded_count;
+            status.stranded_totals_count += if is_totals_task { stranded_count } else { 0 };
             return;
         }
         task.details.exception_count = exception_count;

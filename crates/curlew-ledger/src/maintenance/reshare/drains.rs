@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose};
-use curlew_messages::maintenance::{Losses, PositionSet};
+use curlew_messages::maintenance::{Losses, PositionSet, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
 use super::{Resharing, Scope};
@@ -56,7 +56,11 @@ impl Resharing {
                 context.inventory.is_empty_position(position)
                     || cursors.iter_mut().any(|contains| contains(position))
             };
-            drain.stranded_count -= tracked.extract_if(.., is_gone).count() as u64;
+            for position in tracked.extract_if(.., is_gone) {
+                drain.stranded_count -= 1;
+                drain.stranded_totals_count =
+                    drain.stranded_totals_count.saturating_sub(u64::from(position >= TOTALS_START));
+            }
             !tracked.is_empty()
         });
     }

@@ -38,11 +38,11 @@ pub struct CampaignStatus {
     pub position_count: u64,
     /// Those that are done.
     pub finished_position_count: u64,
-    /// The transactions that moved.
+    /// The rows that moved.
     pub moved_count: u64,
     /// The transactions that failed to move so far and await a retry.
     pub exception_count: u64,
-    /// The transactions that fewer than 4 firms claimed, so that they cannot move.
+    /// The rows that fewer than 4 firms claimed, so that they cannot move.
     pub stranded_count: u64,
     /// The transactions that moved without a check that shows them unchanged.
     pub unverified_count: u64,
@@ -52,4 +52,22 @@ pub struct CampaignStatus {
     pub start_time_ms: u64,
     /// The ledger time of the end.
     pub end_time_ms: Option<u64>,
+    /// The rows of totals in `moved_count`, from the revised rules on.
+    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    pub moved_totals_count: u64,
+    /// The rows of totals in `stranded_count`, from the revised rules on.
+    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    pub stranded_totals_count: u64,
+}
+
+impl CampaignStatus {
+    /// Returns `moved_count` without the rows of totals.
+    pub fn count_moved_transactions(&self) -> u64 {
+        self.moved_count.saturating_sub(self.moved_totals_count)
+    }
+
+    /// Returns `stranded_count` without the rows of totals.
+    pub fn count_stranded_transactions(&self) -> u64 {
+        self.stranded_count.saturating_sub(self.stranded_totals_count)
+    }
 }

@@ -138,6 +138,8 @@ impl Campaign {
             failed_tag_count: 0,
             start_time_ms: context.now.time_ms,
             end_time_ms: None,
+            moved_totals_count: 0,
+            stranded_totals_count: 0,
         };
         Self {
             status,
