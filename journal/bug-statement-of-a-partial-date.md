@@ -16,7 +16,7 @@ Each case replaced the true statement of an adjacent day, whose `daily_conservat
 
 **Tests.** The 6 tests after `read_dated_statement` in `statement_periods.rs` failed without the fix. The 4 cases of the tester's script pass on processes, and so do the earlier cases `evening` and `utc`, which passed before too.
 
-**Measurement.** A generator combined 6 time zones, 7 business hours, UTC or local times, and styles of balance and entry dates, with equal weights however unusual, into 48,048 statements of one day.
+**Measurement** of the first version. A generator combined 6 time zones, 7 business hours, UTC or local times, and styles of balance and entry dates, with equal weights however unusual, into 48,048 statements of one day.
 
 | rows | before | after |
 | --- | --- | --- |
@@ -30,3 +30,16 @@ Every statement that was right stays right.
 
 **Open.** The rest have a `CLBD` with the next date and no time, booking times without value dates, or a day that starts in an American morning and is written in UTC. Many equal a true statement from another time zone,
 as in `known_issue_statement_in_utc_without_value_dates_is_filed_for_its_business_day`. A comparison with the member's totals at submission could decide them, and was not tried.
+
+## Regressions
+
+A model tester of this fix found two, both in UTC+9 written as UTC. The first generator had neither statements of several days nor night cycles.
+
+| statement | cause | test that failed before |
+| --- | --- | --- |
+| Several days from a Sunday's evening lost the last. | A weekend at the start counted as a sign that the period ends earlier. | `period_from_a_sunday_evening_in_utc_keeps_its_last_day` |
+| A night cycle with `PRCD` moved to the previous day. | Only `OPBD` showed that this day had closed. | `night_cycle_in_utc_follows_the_previous_closing_balance` |
+| A day of 21 hours also filed the previous one, as before the fix. | Only whole days were aligned. | `business_day_in_utc_may_have_under_24_hours` |
+
+The date of a closing balance now stands unless more evidence contradicts it. Of that tester's 30,000 statements, 24,965 are right. 6 were right only before the fix, against 151 in its first version.
+Each of the 6 ends at the local midnight that starts its last day, and is written in UTC. Release 0.2.0, which always took the date of `CLBD`, is right for 469 others, against 668; 282 of them are now refused.

@@ -425,3 +425,37 @@ fn known_issue_statement_in_utc_without_value_dates_is_filed_for_its_business_da
         read_dated_statement(period, ["OPBD", period[0], period[1]], &[["05T02:00:00Z", ""]]);
     assert_eq!(days.unwrap(), ["04 500 510"], "the statement is filed for another day");
 }
+
+#[test]
+fn period_from_a_sunday_evening_in_utc_keeps_its_last_day() {
+    let period = ["07T09:00:00Z", "10T09:00:00Z"];
+    for balances in [["OPBD", "08", "10"], ["PRCD", "05", "10"], ["OPBD", period[0], period[1]]] {
+        let days = read_dated_statement(period, balances, &[["08", "08"], ["09T11:00:00Z", "10"]]);
+        assert_eq!(days.unwrap(), ["08 500 510", "09 510 510", "10 510 520"], "{balances:?}");
+        let days = read_dated_statement(period, balances, &[["08", "08"]]);
+        assert_eq!(days.unwrap(), ["08 500 510", "09 510 510", "10 510 510"], "{balances:?}");
+    }
+    let period = ["07T10:00:00Z", "08T10:00:00Z"];
+    let days = read_dated_statement(period, ["OPBD", period[0], period[1]], &[]);
+    assert_eq!(days.unwrap(), ["08 500 500"]);
+}
+
+#[test]
+fn night_cycle_in_utc_follows_the_previous_closing_balance() {
+    for (entries, expected) in [
+        (&[][..], "09 500 500"),
+        (&[["08T11:00:00Z", "09"]], "09 500 510"),
+        (&[["08T11:00:00Z", ""]], "09 500 510"),
+    ] {
+        let days =
+            read_dated_statement(["08T09:00:00Z", "08T14:30:00Z"], ["PRCD", "08", "09"], entries);
+        assert_eq!(days.unwrap(), [expected], "{entries:?}");
+    }
+}
+
+#[test]
+fn business_day_in_utc_may_have_under_24_hours() {
+    let period = ["03T10:00:00Z", "04T07:00:00Z"];
+    let days = read_dated_statement(period, ["OPBD", "04", "04"], &[["04", "04"]]);
+    assert_eq!(days.unwrap(), ["04 500 510"]);
+}

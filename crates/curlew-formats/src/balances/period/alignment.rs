@@ -7,8 +7,8 @@ use jiff::SignedDuration;
 use jiff::civil::{DateTime, Time};
 
 use super::{
-    BalanceRow, EntrySums, FIRST_EVENING_HOUR, FIRST_MIDNIGHT_HOUR, find_date, find_period_ends,
-    find_time, has_weekday_between, is_weekday,
+    BalanceRow, EntrySums, FIRST_EVENING_HOUR, FIRST_MIDNIGHT_HOUR, MAX_DAY_DURATION, find_date,
+    find_period_ends, find_time, has_weekday_between, is_weekday,
 };
 use crate::xml::Element;
 
@@ -63,13 +63,9 @@ impl<'a> Boundaries<'a> {
     }
 
     pub(super) fn find_alignment(&self) -> Alignment {
-        let duration_minutes = self.end.duration_since(self.start).as_mins();
-        // A change of daylight saving time adds or removes an hour.
-        let is_whole_days = (duration_minutes + 61) % (24 * 60) <= 121;
         let is_morning =
             |time: DateTime| time.time() > Time::MIN && time.hour() < FIRST_MIDNIGHT_HOUR;
-        if is_whole_days
-            && is_morning(self.start)
+        if is_morning(self.start)
             && is_morning(self.end)
             && self.start_date < self.end_date
             && self.end_date == self.row.date
@@ -79,37 +75,57 @@ impl<'a> Boundaries<'a> {
         self.align_ended_period()
     }
 
-    /// Aligns a period from one morning to another, whose first or last date is no day of it.
+    /// Whether the opening balance shows that the business day `date` precedes the statement.
+    fn opens_after(&self, date: SettlementDate) -> bool {
+        match is_previous_closing(self.opening) {
+            true => find_date(self.opening, &["Dt/Dt"]) == Some(date),
+            false => find_date(self.opening, &["Dt/Dt", "Dt/DtTm"])
+                .is_some_and(|next| next > date && !has_weekday_between(date, next)),
+        }
+    }
+
+    /// Aligns a period from one morning to another, whose first or last date may be no day of it.
     fn align_morning_period(&self) -> Alignment {
-        let &Self { start_date, end_date, is_utc, entries, row, .. } = self;
-        let is_opened_later = find_date(self.opening, &["Dt/Dt"]).is_some_and(|date| {
-            match is_previous_closing(self.opening) {
-                true => date == start_date,
-                false => {
-                    date > start_date
-                        && (date == end_date || is_weekday(start_date))
-                        && !has_weekday_between(start_date, date)
-                }
-            }
-        });
+        let &Self { start, end, start_date, end_date, is_utc, entries, row, .. } = self;
+        let duration = end.duration_since(start);
+        // A change of daylight saving time adds or removes an hour.
+        let is_whole_days =
+            duration < MAX_DAY_DURATION || (duration.as_mins() + 61) % (24 * 60) <= 121;
+        let may_be_evening = is_utc && start.hour() >= FIRST_PACIFIC_HOUR;
+        let opens_earlier = find_date(self.opening, &["Dt/Dt"]).is_some_and(|it| it < start_date);
+        let has_first_date =
+            entries.has_date(start_date) || (opens_earlier && is_weekday(start_date));
+        let has_last_date = entries.last_local_date >= Some(end_date)
+            || (may_be_evening && entries.has_cycle_date(end_date));
         let is_complete = entries.is_idle(row) || entries.reconcile_balances(row) == Some(true);
-        let has_closing_date = self.closing.find("Dt/Dt").is_some();
-        let ends_earlier = Alignment::EndsOn(SettlementDate(end_date.0 - 1));
-        match (entries.has_cycle_date(start_date), entries.last_local_date >= Some(end_date)) {
-            (false, true) => Alignment::StartsInEvening,
-            (has_first_date, _) if is_opened_later && (is_utc || !has_first_date) => {
-                Alignment::StartsInEvening
-            }
-            (true, true) if !has_closing_date && start_date.0 + 1 == end_date.0 => {
-                Alignment::Ambiguous(start_date)
-            }
-            (true, true) => Alignment::AsWritten,
-            (true, false) => ends_earlier,
+        let next_date = SettlementDate(start_date.0 + 1);
+        let starts_on_sunday = !is_weekday(start_date) && is_weekday(next_date);
+        // Unless it has the time of the period's end, a closing balance mostly has its business day.
+        let closes_at_end = find_time(self.closing, "Dt/DtTm")
+            .is_some_and(|time| time.duration_since(end).abs().as_secs() <= 1);
+        let skips_first_date = (has_last_date && (may_be_evening || closes_at_end))
+            || (starts_on_sunday && is_complete);
+        if (self.opens_after(start_date) && (is_utc || !has_first_date))
+            || (is_whole_days && !has_first_date && skips_first_date)
+        {
+            return Alignment::StartsInEvening;
+        }
+        let is_one_day = next_date == end_date;
+        let has_weekend = !is_weekday(start_date) || !is_weekday(end_date);
+        let earlier_end =
+            match closes_at_end || (is_one_day && self.closing.find("Dt/Dt").is_some()) {
+                true => Alignment::EndsOn(SettlementDate(end_date.0 - 1)),
+                false => Alignment::AsWritten,
+            };
+        match (has_first_date, has_last_date) {
+            _ if !is_whole_days => Alignment::AsWritten,
+            (_, true) if closes_at_end && is_one_day => Alignment::Ambiguous(start_date),
+            (_, true) => Alignment::AsWritten,
+            (true, false) => earlier_end,
             _ if !is_complete => Alignment::AsWritten,
-            _ if !is_utc || self.start.hour() < FIRST_PACIFIC_HOUR => ends_earlier,
-            _ if !is_weekday(start_date) || !is_weekday(end_date) => ends_earlier,
-            _ if has_closing_date => Alignment::StartsInEvening,
-            _ => Alignment::Ambiguous(start_date),
+            _ if !may_be_evening || has_weekend => earlier_end,
+            _ if closes_at_end => Alignment::Ambiguous(start_date),
+            _ => Alignment::StartsInEvening,
         }
     }
 
@@ -120,6 +136,7 @@ impl<'a> Boundaries<'a> {
         let last_date = SettlementDate(self.end_date.0.saturating_sub(ends_at_midnight.into()));
         if last_date >= row.date
             || has_weekday_between(last_date, row.date)
+            || (!is_weekday(last_date) && last_date.0 + 1 < row.date.0)
             || entries.last_booking_date > Some(last_date)
         {
             return Alignment::AsWritten;
@@ -128,20 +145,29 @@ impl<'a> Boundaries<'a> {
         let is_short = end.duration_since(start) < MAX_NIGHT_DURATION;
         let starts_early = start.hour() < FIRST_MIDNIGHT_HOUR;
         let (opens_next_day, has_next_value_date) =
-            (opening_date == Some(row.date), entries.has_cycle_date(row.date));
+            (self.opens_after(last_date), entries.has_cycle_date(row.date));
         let has_closing_time = find_time(self.closing, "Dt/DtTm")
             .is_some_and(|time| time.hour() < FIRST_MIDNIGHT_HOUR);
         // A statement of `last_date` may have either date too, so its start must confirm them.
         let starts_in_evening = start.hour() >= FIRST_EVENING_HOUR;
         let is_night = match (has_next_value_date, opens_next_day) {
             (true, true) => self.is_utc || !starts_early,
-            (true, false) => starts_in_evening || (self.is_utc && !starts_early),
-            (false, true) => starts_in_evening && start_date == last_date,
+            (true, false) => {
+                starts_in_evening
+                    || (self.is_utc && (!starts_early || !entries.has_date(last_date)))
+            }
+            (false, true) => {
+                (starts_in_evening && start_date == last_date)
+                    || (self.is_utc
+                        && (entries.last_booking_date.is_none()
+                            || is_previous_closing(self.opening)))
+            }
             (false, false) => false,
         };
         let may_close_last_date =
             has_closing_time && !opens_next_day && entries.has_cycle_date(last_date);
-        if is_short && is_night && !may_close_last_date {
+        let is_weekend_cycle = opens_next_day && !is_weekday(last_date);
+        if (is_short || is_weekend_cycle) && is_night && !may_close_last_date {
             return Alignment::NightCycle(last_date);
         }
         let includes_last_day = if ends_at_midnight {
@@ -149,11 +175,14 @@ impl<'a> Boundaries<'a> {
             entries.is_idle(row)
                 && opening_date == Some(last_date)
                 && starts_early
-                && !is_previous_closing(self.opening)
+                && !opens_next_day
+                && self.closing.find("Dt/Dt").is_some()
         } else {
             let has_partial_first_date =
                 start.time() > Time::MIN && (starts_early || entries.has_date(start_date));
             (if start_date < last_date { !has_partial_first_date } else { starts_early })
+                && is_weekday(last_date)
+                && !(is_short && self.is_utc)
                 && (!opens_next_day || (starts_early && !is_short))
                 && !has_next_value_date
         };
