@@ -11,3 +11,5 @@
 **Test.** `row_without_references_repeats_one_with_them` failed without the fix.
 
 **Cost.** The check holds 40 bytes for each row instead of 32.
+
+**Regression.** A model tester of this fix saw that `submit` dropped the references of a second row. That row is now the one submitted. `copy_with_references_is_the_one_submitted` failed before.

@@ -304,12 +304,11 @@ fn find_repetitions(mut fingerprints: Vec<Fingerprint>) -> (FileSummary, Vec<(u3
     let mut conflicts = Vec::new();
     for rows in fingerprints.chunk_by(|left, right| left.identity == right.identity) {
         summary.payment_count += 1;
-        let first_referenced = rows.iter().find(|row| row.references.is_some());
-        for row in &rows[1..] {
-            // A row without references repeats a row with any.
-            let original = first_referenced
-                .filter(|_| row.references.is_some() && row.content == rows[0].content)
-                .unwrap_or(&rows[0]);
+        // A row without references repeats a row with any, which is submitted so that they are stored.
+        let has_references =
+            |row: &&Fingerprint| row.references.is_some() && row.content == rows[0].content;
+        let original = rows.iter().find(has_references).unwrap_or(&rows[0]);
+        for row in rows.iter().filter(|row| row.index != original.index) {
             let is_duplicate = row.content == original.content
                 && (row.references.is_none() || row.references == original.references);
             match is_duplicate {
@@ -421,6 +420,14 @@ mod tests {
             let summary = file.check_rows(|_, _| Ok(())).await;
             assert_eq!(summary.ok().map(|it| it.payment_count), expected, "{references:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn copy_with_references_is_the_one_submitted() {
+        let row = "a,m01,m02,D1,C1,5,EUR,2027-01-08";
+        let text = format!("{HEADER},message_references\n{row},\n{row},A\n{row},\n");
+        let file = PaymentFile::from_bytes("p.csv", text.as_bytes());
+        assert_eq!(file.check_rows(|_, _| Ok(())).await.unwrap().duplicate_indices, [0, 2]);
     }
 
     #[tokio::test]
