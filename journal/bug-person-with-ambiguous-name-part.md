@@ -30,3 +30,11 @@ The table was selected from the generated names' source, so the last row is no h
 A company of 3 words such as `Avocet Dunlin Steel` now also matches `Avocet Steel`, as one without a business term did before. An identifier such as `ACCT17` takes the 5 further keys of a name.
 
 **Not a bug.** `Mr Miller` matches `Ivo Plover a.k.a. Miller, John`, as it matches the line `Miller, John`. That is [the documented reading](bug-one-word-list-entries.md#places-and-given-names) of one word before one given name, which may be a village.
+
+## Regression
+
+A model tester of this fix found that `Maria Costa e Silva` passed `Maria Luisa COSTA E SILVA`, because `E` had become an initial. The earlier split of a name is now a reading too, and the official lists take 383,779 keys.
+`family_name_in_capitals_may_have_one_letter_or_no_case` failed before. None of that tester's 35,000 generated queries matches only in an earlier build.
+
+It also showed a cost: the vessel `Ocean Glory Star` matches a plain list's `Ocean Glory Star III`, which has the syntax of `Mark Paul Godwit III`. `Ivo Plover` still passes `Ivo Plover III` and `Ivo KL Plover`, which have the syntax of a vessel and of a
+family name in capitals. `PAY24` and `tech24` stay identifiers.

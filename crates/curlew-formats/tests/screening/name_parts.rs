@@ -218,3 +218,15 @@ fn name_of_one_word_with_a_number_matches_with_a_legal_form() {
         assert!(read_list(identifier).unwrap().keys().len() <= 2, "{identifier}");
     }
 }
+
+#[test]
+fn family_name_in_capitals_may_have_one_letter_or_no_case() {
+    for (line, listed) in [
+        ("Maria Luisa PLOVER E DUNLIN", "Maria Plover e Dunlin|Plover e Dunlin, Maria Luisa"),
+        ("O PLOVER Sean Patrick", "Sean Patrick O'Plover|Sean O'Plover"),
+        ("Jean Paul D AVOCET", "D'Avocet, Jean"),
+        ("王明 Ivo Karl", "Ivo 王明"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, "");
+    }
+}

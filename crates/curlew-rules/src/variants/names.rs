@@ -343,13 +343,20 @@ fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
         readings.extend((0..=MAX_AMBIGUOUS_WORD_COUNT).map(|count| attach_particles(&text, count)));
         readings.insert(text);
     }
-    readings.iter().for_each(|reading| add_name_parts(reading, keys));
+    for reading in &readings {
+        let mut splits = Vec::from([true, false].map(|it| split_person_name(reading, it)));
+        splits.dedup();
+        splits.into_iter().for_each(|split| add_name_parts(reading, split, keys));
+    }
 }
 
 /// Adds a person's `name` in both orders: with all, all but one and none of its middle names, and with
 /// middle initials.
-fn add_name_parts(name: &str, keys: &mut Vec<ScreeningKey>) {
-    let (given_names, family_name) = split_person_name(name);
+fn add_name_parts(
+    name: &str,
+    (given_names, family_name): (Vec<&str>, String),
+    keys: &mut Vec<ScreeningKey>,
+) {
     let [first_name, middle_names @ ..] = &given_names[..] else { return };
     let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
     let family_words = Words::new(&family_name);
@@ -379,23 +386,24 @@ fn add_name_parts(name: &str, keys: &mut Vec<ScreeningKey>) {
 }
 
 /// Returns the given names and the family name. That precedes a comma, or is the only part in
-/// capitals, or precedes a first name with a patronymic, or else is the last word.
-fn split_person_name(name: &str) -> (Vec<&str>, String) {
+/// capitals, or precedes a first name with a patronymic, or else is the last word. Unless `is_strict`,
+/// one letter or a word without case is in capitals too: `E` in `Jane DOE E SILVA` is no initial.
+fn split_person_name(name: &str, is_strict: bool) -> (Vec<&str>, String) {
     if let Some((family_name, given_names)) = name.split_once(',') {
         return (given_names.split_whitespace().collect(), family_name.to_owned());
     }
     let is_in_capitals = |word: &&str| {
-        word.contains(char::is_uppercase)
-            && !word.contains(char::is_lowercase)
+        !word.contains(char::is_lowercase)
             && !word.ends_with('.')
-            && word.chars().count() > 1
+            && (!is_strict || (word.contains(char::is_uppercase) && word.chars().count() > 1))
     };
     let (capitals, given_names): (Vec<_>, Vec<_>) =
         name.split_whitespace().partition(is_in_capitals);
     // A name in capitals may have a prefix in lower case, as in `McDOE`.
-    let has_lowercase_ending =
-        |word: &&str| word.chars().rfind(|it| it.is_alphabetic()).is_some_and(char::is_lowercase);
-    if given_names.iter().any(has_lowercase_ending) && !capitals.is_empty() {
+    let is_given_name = |word: &&str| {
+        !is_strict || word.chars().rfind(|it| it.is_alphabetic()).is_some_and(char::is_lowercase)
+    };
+    if given_names.iter().any(is_given_name) && !capitals.is_empty() {
         return (given_names, capitals.join(" "));
     }
     let mut words: Vec<_> = name.split_whitespace().collect();
