@@ -16,7 +16,9 @@ The rule of suspension and the stored formats are unchanged. A node of 0.2.0 nev
 A threshold of `2f + 1`, as for suspensions, would let one liar hide an outage while `f` other nodes are down or slow. With `f + 1`,
 `f` liars and one honest node that misses an auditor's heartbeats can show that auditor as unreachable. Nothing acts on the result.
 
-**Tests.** The last three tests of `web/tests/day.test.js`, `status_and_waiting_reaudit_name_all_auditors_after_all_have_stopped`,
+The page also lacked the outage of a network without a policy, which the fix's author found by reading. It now has the gateway's reason.
+
+**Tests.** The last four tests of `web/tests/day.test.js`, `status_and_waiting_reaudit_name_all_auditors_after_all_have_stopped`,
 and the unit tests of `silent_auditors.rs` for lying nodes.
 
 **Cost.** Two more message variants, and one small request to each ledger node for each refresh of the page and each `status`.

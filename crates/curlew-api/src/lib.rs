@@ -34,8 +34,8 @@ pub use network::{
 };
 pub use overview::{
     ActivityInterval, ActivitySeries, FirmHealth, HolderSnapshot, MAX_VIEWER_TOKEN_SECONDS,
-    NodeHealth, Overview, OverviewQuery, ReauditFailures, TimeRange, TransactionCounts,
-    ViewerToken, ViewerTokenQuery,
+    NO_POLICY_REASON, NodeHealth, Overview, OverviewQuery, ReauditFailures, TimeRange,
+    TransactionCounts, ViewerToken, ViewerTokenQuery,
 };
 pub use payment::{
     PaymentLookup, PaymentQuery, PaymentResult, PaymentState, PaymentStatus, PaymentUpdate,

@@ -7,6 +7,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{CustodySnapshot, ReauditRule, Status, Transaction};
 
+/// The [`Overview::not_ready_reason`] of a network before its first policy.
+pub const NO_POLICY_REASON: &str = "the firms have not approved a policy";
+
 /// The longest validity of a viewer token, in seconds.
 pub const MAX_VIEWER_TOKEN_SECONDS: u64 = 366 * 86_400;
 

@@ -197,7 +197,7 @@ impl Gateway {
         if !self.has_complete_index() {
             return Err("the gateway is resolving the payments of its previous run");
         }
-        self.follower.policy().ok_or("the firms have not approved a policy")
+        self.follower.policy().ok_or(curlew_api::NO_POLICY_REASON)
     }
 
     /// The network at the latest roster that the gateway knows of.

@@ -144,6 +144,7 @@ impl State {
             },
             is_current: last_block.1.elapsed() < MAX_BLOCK_AGE
                 && reader.session.check_recency().is_ok(),
+            not_ready_reason: header.policy.is_none().then(|| curlew_api::NO_POLICY_REASON.into()),
             next_position: header.next_position,
             ledger_quorum: network.firm_quorum(),
             firms,

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 
 import { Cluster, EXECUTABLE, launchBrowser, runCurlew } from "./cluster.js";
@@ -260,4 +260,22 @@ test("firm's page names the nodes of a stopped firm", async (context) => {
     page.getByRole("status"),
     "Degraded. f05-ledger: unreachable; f05-a1: unreachable.",
   );
+});
+
+test("firm's page shows an outage in a network without a policy", async (context) => {
+  await cluster.runCommand("cluster", "down");
+  const ledgerNodes = Array.from({ length: 7 }, (_, index) => `f0${index + 1}-ledger`);
+  for (const name of ledgerNodes) {
+    // Returns the node to its state before its first start.
+    const directory = cluster.getPath(`cluster/nodes/${name}`);
+    const entries = (await readdir(directory)).filter((it) => /^(data$|started-)/.test(it));
+    for (const entry of entries) await rm(`${directory}/${entry}`, { recursive: true });
+    await writeFile(`${directory}/first-start`, "");
+  }
+  await cluster.runCommand("cluster", "start", ...ledgerNodes);
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.goto(await startFirmPage(context));
+  await waitForText(page.getByRole("status"), /Outage.*have not approved a policy/);
 });

@@ -76,11 +76,8 @@ async fn run_show(
 ) -> anyhow::Result<()> {
     let (version, policy, members) = match target.connect_operator().await? {
         Some(operators) => {
-            let loaded = operators
-                .session
-                .ledger
-                .policy()
-                .context("the firms have not approved a policy")?;
+            let loaded =
+                operators.session.ledger.policy().context(curlew_client::api::NO_POLICY_REASON)?;
             let members = (**operators.network().member_directory()).clone();
             (loaded.id.version, loaded.compiled.policy().clone(), members)
         }
