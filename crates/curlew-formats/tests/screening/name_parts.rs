@@ -230,3 +230,17 @@ fn family_name_in_capitals_may_have_one_letter_or_no_case() {
         assert_matches(&read_list(line).unwrap(), listed, "");
     }
 }
+
+/// The line also has the syntax of a vessel's name.
+#[test]
+#[should_panic(expected = "Ivo Plover")]
+fn known_issue_person_with_one_given_name_matches_without_a_numeral() {
+    assert_matches(&read_list("Ivo Plover III").unwrap(), "Ivo Plover", "Plover");
+}
+
+/// The initials also have the syntax of a family name in capitals.
+#[test]
+#[should_panic(expected = "Ivo Plover")]
+fn known_issue_person_matches_without_joined_middle_initials() {
+    assert_matches(&read_list("Ivo KL Plover").unwrap(), "Ivo Plover", "Plover");
+}
