@@ -25,6 +25,12 @@ that the repair still ends. On real processes, the first case marked no payment 
 **Cost.** The repair despite a liar that alters its messages takes 82 s in the simulator among 7 firms, and 112 s for 200 payments on real processes. While an auditor is down, it takes 11 to 14 minutes in the simulator,
 and the rows keep 5 holders meanwhile. The ledger's state has a flag for each job and two series of aborts for each task.
 
+## A flaw of that fix
+
+A model tester of the fixes found that an honest auditor's downtime counted toward the 60 s. Among 7 firms, 32 s of tampering around 70 s of downtime marked rows, in 2 of 2 runs on real processes.
+With 6 firms an attempt has no plan and records no abort, so nothing restarted that timeout. Now every attempt does so whose claims show an outage.
+`downtime_between_aborts_among_seven_firms_marks_no_row` fails without that. A downtime that falls wholly between two attempts still counts. The limit of 10 minutes is unchanged.
+
 ## Open: longer faults
 
 A liar among 7 firms still causes the mark (`known_issue_liar_among_seven_firms_marks_no_row`), and so does a link without a relay that stays broken for over 10 minutes

@@ -130,6 +130,26 @@ fn aborts_that_end_within_a_minute_mark_no_row() {
     assert_repaired(&network, false);
 }
 
+/// While one of 7 firms is down, no attempt has a plan, and so none aborts.
+#[test]
+fn downtime_between_aborts_among_seven_firms_marks_no_row() {
+    let mut network = repair_row_during_outage(vec![1; 7], 5000);
+    let crash = crash_auditors(&mut network.simulation, &[AuditorId(6)]);
+    network.simulation.run_for(70_000);
+    network.simulation.end_fault(crash);
+    let commit_count = network.list_commits().len();
+    for _ in 0..120 {
+        if network.list_commits().len() == commit_count {
+            network.simulation.run_for(1000);
+        }
+    }
+    assert!(network.list_commits().len() > commit_count, "no attempt followed the downtime");
+    network.simulation.run_for(30_000);
+    network.simulation.set_fragment_filter(|_, _, _| true);
+    assert!(network.wait_for_campaigns(120_000));
+    assert_repaired(&network, false);
+}
+
 /// Two of 7 honest auditors lose their disks, and `faults` abort the repair for `duration_ms`. No relay works.
 fn repair_row_during_faults(faults: Vec<Fault>, duration_ms: u64) -> Network {
     let mut network = start_network(vec![1; 7]);

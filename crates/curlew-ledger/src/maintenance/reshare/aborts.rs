@@ -44,9 +44,14 @@ impl AbortHistory {
     pub(super) fn record_abort(&mut self, now_ms: u64, has_outage: bool) {
         self.all.add_abort(now_ms);
         match has_outage {
-            true => self.since_last_outage = AbortSeries::default(),
+            true => self.record_outage(),
             false => self.since_last_outage.add_abort(now_ms),
         }
+    }
+
+    /// Restarts [`ABORT_TIMEOUT_MS`].
+    pub(super) fn record_outage(&mut self) {
+        self.since_last_outage = AbortSeries::default();
     }
 
     /// Whether at least `abort_limit` aborts have lasted for their timeout.

@@ -177,6 +177,10 @@ impl Planner {
         let abort_limit = get_abort_limit(context, &claims);
         let has_outage = !links.is_empty()
             || network.auditors().any(|id| is_active(context, id) && !claims.contains_key(&id));
+        // An attempt without a plan records no abort, and the next abort would count its outage.
+        if has_outage {
+            task.details.aborts.record_outage();
+        }
         // Most rows move without omitting a holder, which weakens their check.
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
         // Before the first attempt, the evidence is against a firm's suspects only.
