@@ -14,9 +14,31 @@ A repeated drain starts only while its leavers report and have no loss on record
 **Rejected.** A repetition after every repair or expiry. With a row that stays stranded it would scan all positions for ever, and an absent leaver would be retired with that row.
 
 **The reverse case,** found by reading. A leaver that was down claimed nothing, so it was retired although it held a stranded row. A drain now waits for an absent leaver
-while other auditors claim such a row and a census does not refute them. In a first drain, a row of which the absent leaver is the only holder still goes unnoticed.
+while other auditors claim such a row and a census does not refute them.
 
 **Tests.** Each of the 11 tests in `reshare::stranded_leavers` failed without the fix. The script exits with 0.
 
 **Cost.** Up to 1,024 lookups in each block for each such drain. A drain's range with stranded rows takes a census. With more than 1,024 stranded rows, the count is an upper bound until the drain is repeated.
 While any row is stranded, a leaver that stays down needs `--lost`.
+
+## A regression: the repeated drain of a leaver without its volume
+
+**Found by** a model tester of the fixes. A stranded leaver of release 0.2.0 started without its volume at the upgrade, claimed nothing and was retired. Its shares would have been the fourth of 100 payments.
+
+**Cause.** The ledger looked for the leaver's loss only at the start of the drain, which preceded the disk report.
+
+**Fix.** A drain that is repeated for an untracked count now counts every stranded row that any auditor claims and no census refutes. `repeated_drain_waits_for_a_leaver_that_starts_without_its_disk` fails without that.
+
+**Failed attempt.** Count a leaver with a loss as absent. Its loss leaves the record if its own campaign finds no credible claim, and the leaver was then retired.
+
+**Cost.** Such a leaver can stay for a stranded row that it never held, until that row is gone or `--lost` retires it. The state has one more flag for each campaign and job.
+
+## Open: a first drain sees only claimed rows
+
+| the leaver is retired although | test |
+| --- | --- |
+| it is down and the only holder of a row | `known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row` |
+| it runs without its volume, which has a stranded row | `known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk` |
+
+Both take at least 5 disks that are missing at once. Nobody claims the row in the first case, so a fix needs a census in every drain of an absent leaver. That was not attempted.
+In the second, the ledger cannot tell a missing volume from an erased disk. Waiting for both failed `drain_waits_for_an_absent_auditor_only_if_the_leaver_holds_the_row`, which requires that a leaver with an erased disk is retired.

@@ -299,3 +299,49 @@ fn rows_of_totals_keep_a_leaver_but_count_as_no_transactions() {
     wait_for_retirement(simulation);
     assert_eq!(find_drain(simulation).unwrap().stranded_totals_count, 0);
 }
+
+/// The ledger records the leaver's loss only after the drain has started.
+#[test]
+fn repeated_drain_waits_for_a_leaver_that_starts_without_its_disk() {
+    let simulation = &mut start_with_payments(create_config(false), 1);
+    simulation.back_up_disk(LEAVER);
+    strand_leaver(simulation);
+    simulation.set_post_filter(|post| {
+        post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
+    });
+    simulation.activate_revised_rules();
+    simulation.run_for(1000);
+    assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
+    erase_disks(simulation, &[LEAVER]);
+    simulation.set_post_filter(|_| true);
+    assert_leaver_stays(simulation);
+    wait_for_stranded_count(simulation, 1);
+    restart_auditors(simulation, &[&[LEAVER], &LOST[..2]].concat(), DiskState::Old, 0);
+    wait_for_retirement(simulation);
+    assert!(simulation.list_rows()[&1].iter().map(|(id, _)| id.0).eq(1..=7));
+}
+
+#[test]
+#[should_panic(expected = "the leaver is retired")]
+fn known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
+    let simulation = &mut start_with_payments(create_config(true), 1);
+    simulation.back_up_disk(LEAVER);
+    erase_disks(simulation, &[&[LEAVER], &LOST[..]].concat());
+    simulation.run_for(5000);
+    simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+    assert!(!run_until(simulation, 60_000, is_retired), "the leaver is retired");
+}
+
+#[test]
+#[should_panic(expected = "the only holder is retired")]
+fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row() {
+    let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+    let simulation = &mut start_with_payments(config, 1);
+    let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
+    erase_disks(simulation, &holders[1..]);
+    simulation.run_for(5000);
+    crash_auditors(simulation, &holders[..1]);
+    simulation.change_auditors(0, &holders[..1], Departure::Drain);
+    let has_retired = |it: &Simulation| !it.network().is_current(NodeId::Auditor(holders[0]));
+    assert!(!run_until(simulation, 300_000, has_retired), "the only holder is retired");
+}

@@ -49,6 +49,7 @@ impl Checkpoints {
                 positions: None,
                 deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
                 is_repeated_drain: false,
+                counts_all_stranded_rows: false,
             };
             task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
         }

@@ -45,6 +45,9 @@ pub(crate) struct Scope {
     /// Whether an earlier drain of `avoided` has found stranded rows.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(crate) is_repeated_drain: bool,
+    /// Whether a drain also counts the stranded rows that its leavers do not claim.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(crate) counts_all_stranded_rows: bool,
 }
 
 /// What one job achieved.

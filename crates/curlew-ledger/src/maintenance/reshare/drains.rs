@@ -88,9 +88,15 @@ impl Resharing {
         if leavers.iter().any(|&id| context.is_unresponsive(id) || self.has_undeclared_loss(id)) {
             return;
         }
+        // That loss can also be recorded later, or leave the record, so no claim refutes an untracked count.
+        let counts_all_stranded_rows =
+            drain.is_none_or(|it| !self.stranded_rows.0.contains_key(&it.id));
         self.finished.retain(|it| !get_leavers(it).contains(&leaver));
-        let scope =
-            Scope { is_repeated_drain: true, ..self.create_full_scope(context, leavers.clone()) };
+        let scope = Scope {
+            is_repeated_drain: true,
+            counts_all_stranded_rows,
+            ..self.create_full_scope(context, leavers.clone())
+        };
         self.start_campaign(context, Purpose::Drain(leavers), scope, Losses::default());
     }
 

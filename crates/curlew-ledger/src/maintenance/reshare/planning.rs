@@ -84,6 +84,8 @@ pub(super) struct Planner {
     is_drain: bool,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     is_repeated_drain: bool,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    counts_all_stranded_rows: bool,
 }
 
 /// The faults that the ledger knows when the claims are complete.
@@ -158,6 +160,7 @@ impl Planner {
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
             is_drain: network.has_revised_rules() && matches!(status.purpose, Purpose::Drain(_)),
             is_repeated_drain: scope.is_repeated_drain,
+            counts_all_stranded_rows: scope.counts_all_stranded_rows,
         }
     }
 
@@ -340,7 +343,9 @@ impl Planner {
                 _ if count + absent_firm_count >= THRESHOLD && must_move(position) => {
                     assignment.uncertain_count += 1
                 }
-                _ if is_credible_partial_claim(count, missing_firm_count) => {
+                _ if self.counts_all_stranded_rows
+                    || is_credible_partial_claim(count, missing_firm_count) =>
+                {
                     stranded.push(position)
                 }
                 _ => {}
@@ -350,7 +355,7 @@ impl Planner {
         if !self.selector.avoided.is_empty() {
             let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
             let held = held.flat_map(|set| set.iter_range(task.range.clone()));
-            if !has_absent_leaver {
+            if !has_absent_leaver && !self.counts_all_stranded_rows {
                 stranded.clear();
             }
             stranded.extend(held.filter(|position| positions.binary_search(position).is_err()));

@@ -209,6 +209,7 @@ impl StuckCheckpoint {
                 positions: None,
                 deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
                 is_repeated_drain: false,
+                counts_all_stranded_rows: false,
             };
             let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
             task.repair = Some((self.repair.start_campaign(context, resharing, scope), end_ms));
