@@ -7,7 +7,7 @@ use axum::response::{IntoResponseParts, ResponseParts};
 use curlew_api::{INCOMPLETE_HEADER, ListingFilter};
 
 use crate::gateway::Gateway;
-use crate::{BackendError, GatewayBackend, Page, RecencyQuery};
+use crate::{BackendError, GatewayBackend, ListedTransaction, Page, RecencyQuery};
 
 /// The result of a check of recency. As a part of a response, it sets [`INCOMPLETE_HEADER`] if that failed.
 #[derive(Clone)]
@@ -60,11 +60,20 @@ impl<B: GatewayBackend> Gateway<B> {
         limit: usize,
         filter: ListingFilter,
     ) -> Result<Page, BackendError> {
-        let page = self.await_backend(self.backend.list_transactions(from, limit, filter)).await?;
-        match view.require_complete() {
-            Ok(()) => Ok(page),
-            Err(error) => page.into_incomplete(from, filter).ok_or(error),
+        let mut page =
+            self.await_backend(self.backend.list_transactions(from, limit, filter)).await?;
+        let Err(error) = view.require_complete() else { return Ok(page) };
+        // Another replica may have served a verdict from a block that this one lacks. The backend
+        // rules that out only for the payments of its own member.
+        let is_unverified =
+            |listed: &ListedTransaction| listed.is_pending() && listed.member != self.config.member;
+        if self.backend.has_replicas()
+            && let Some(index) = page.transactions.iter().position(is_unverified)
+        {
+            page.next = page.transactions[index].position;
+            page.transactions.truncate(index);
         }
+        page.into_incomplete(from, filter).ok_or(error)
     }
 
     /// Returns once the member directory has each of `names` that is a member. It sends nothing.

@@ -104,6 +104,44 @@ async fn read_returns_an_incomplete_answer_only_if_no_gateway_is_current() {
 }
 
 #[tokio::test]
+async fn stale_replica_lists_no_pending_verdict_of_another_member() {
+    let fixture = Fixture::start().await;
+    let (backend, client) = (&fixture.backend, &fixture.client);
+    // Member 0 runs the gateway. The positions are 0, 2, 4 and 6.
+    for (member, outcome) in [(1, Some(Outcome::PASS)), (0, None), (1, None), (0, None)] {
+        backend.add_transaction(MemberId(member), outcome);
+    }
+    let list_positions = async |from| {
+        let page = client.list_verdicts(&VerdictQuery { from, ..VerdictQuery::default() }).await;
+        page.map(|page| Vec::from_iter(page.transactions.iter().map(|it| it.position)))
+    };
+    for (has_replicas, is_stale, expected) in
+        [(false, true, &[0, 2, 4, 6][..]), (true, false, &[0, 2, 4, 6]), (true, true, &[0, 2])]
+    {
+        backend.lock_state().has_replicas = has_replicas;
+        backend.lock_state().is_stale = is_stale;
+        assert_eq!(list_positions(0).await.unwrap(), expected, "{has_replicas}, {is_stale}");
+    }
+    let page = client.list_verdicts(&VerdictQuery::default()).await.unwrap();
+    assert_eq!(page.next, 4);
+    assert_eq!(expect_problem(list_positions(4).await).status, 503);
+
+    backend.set_outcome(4, Outcome::PASS);
+    assert_eq!(list_positions(4).await.unwrap(), [4, 6]);
+}
+
+#[tokio::test]
+async fn stale_replica_streams_no_pending_verdict_of_another_member() {
+    let fixture = Fixture::start().await;
+    fixture.backend.add_transaction(MemberId(1), None);
+    fixture.backend.lock_state().has_replicas = true;
+    for (is_stale, expected) in [(true, 503), (false, 200)] {
+        fixture.backend.lock_state().is_stale = is_stale;
+        assert_eq!(fixture.send_get("/v1/verdicts/stream?from=0").await.status(), expected);
+    }
+}
+
+#[tokio::test]
 async fn certificate_is_pending_only_if_no_gateway_has_its_verdict() {
     let fixture = Fixture::start().await;
     let (_server, stale, url) = fixture.start_replica().await;
