@@ -42,3 +42,11 @@ While any row is stranded, a leaver that stays down needs `--lost`.
 
 Both take at least 5 disks that are missing at once. Nobody claims the row in the first case, so a fix needs a census in every drain of an absent leaver. That was not attempted.
 In the second, the ledger cannot tell a missing volume from an erased disk. Waiting for both failed `drain_waits_for_an_absent_auditor_only_if_the_leaver_holds_the_row`, which requires that a leaver with an erased disk is retired.
+
+## Open: a leaver's loss prevents the repetition
+
+A model tester of the fixes removed a firm with about 2,000 stranded rows, one of whose auditors had lost its disk. After all rows expired, the command still reported 1,081 of them.
+The loss stays on record because its campaign stranded rows, and a drain is not repeated while a leaver has one. No data is lost, and `--lost` retires the leavers.
+
+Dropping that condition was rejected by reading: the drain could then retire a leaver whose missing volume has a row that no running auditor claims. A safe fix needs a census of such rows.
+`known_issue_leavers_with_a_lost_disk_are_retired_after_their_untracked_rows_expire` shows the bug, and `leaver_is_retired_after_its_untracked_rows_expire` is its control.

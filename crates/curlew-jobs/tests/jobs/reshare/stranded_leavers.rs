@@ -345,3 +345,41 @@ fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row
     let has_retired = |it: &Simulation| !it.network().is_current(NodeId::Auditor(holders[0]));
     assert!(!run_until(simulation, 300_000, has_retired), "the only holder is retired");
 }
+
+/// Drains [`LEAVER`] and `other_leavers` with more stranded rows than the ledger tracks, which then expire.
+fn expire_untracked_rows(other_leavers: &[AuditorId]) {
+    let config = Config { spare_auditor_firms: vec![FirmId(0), FirmId(1)], ..create_config(true) };
+    let simulation = &mut start_with_payments(config, 1100);
+    let run_checkpoints = |simulation: &mut Simulation| {
+        for _ in 0..3 {
+            simulation.submit_payments(MemberId(0), 1, 3);
+            simulation.run_for(8000);
+        }
+    };
+    start_checkpoints(simulation);
+    run_checkpoints(simulation);
+    let lost_end = simulation.get_status().positions.end;
+    erase_disks(simulation, &LOST);
+    simulation.run_for(5000);
+    simulation.change_auditors(2, &[&[LEAVER], other_leavers].concat(), Departure::Drain);
+    assert_leaver_stays(simulation);
+    simulation.submit_payments(MemberId(0), 1, 3);
+    assert!(run_until(simulation, TIMEOUT_MS, |it| !it.get_status().blockage.lost.is_empty()));
+    decide_motion(simulation, &Motion::WriteOffTotals(1, Vec::new())).unwrap();
+    run_checkpoints(simulation);
+    let schedule = Schedule { retention_ms: Some(1000), ..simulation.get_status().schedule };
+    decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
+    assert!(run_until(simulation, TIMEOUT_MS, |it| it.get_status().positions.start >= lost_end));
+    assert!(run_until(simulation, TIMEOUT_MS, is_retired), "the leaver is not retired");
+}
+
+#[test]
+fn leaver_is_retired_after_its_untracked_rows_expire() {
+    expire_untracked_rows(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the leaver is not retired")]
+fn known_issue_leavers_with_a_lost_disk_are_retired_after_their_untracked_rows_expire() {
+    expire_untracked_rows(&LOST[..1]);
+}
