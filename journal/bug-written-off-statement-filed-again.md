@@ -14,7 +14,7 @@ earlier write-offs too, so no index needs a migration.
 Deriving the row from the existing events was rejected. A stored index has passed those blocks, and adding the row to their segments would change certified bytes.
 
 **Tests.** Six tests in `written_off_statements.rs` failed with the fix disabled: parts, totals, replicas, a gateway that starts from a segment, a write-off before the
-upgrade, and delayed copies. The script exits with 0.
+upgrade, and delayed copies. The script exits with 0. A gateway that lags [has its own entry](bug-stale-gateway-accepts-written-off-statement.md).
 
 **Unchanged.** Once the date takes no statements, a repetition returns the accepted revision, because an acceptance is final. So does that of a written-off payment, with its
 verdict or `written_off`; a second attempt would count it twice.

@@ -192,6 +192,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         query: RecencyQuery,
     ) -> impl Future<Output = Result<(), BackendError>> + Send;
 
+    /// Whether the gateway has the block that closed `date`. It sends nothing, and only `true` is final.
+    fn is_day_closed(
+        &self,
+        date: SettlementDate,
+    ) -> impl Future<Output = Result<bool, BackendError>> + Send;
+
     /// Whether another gateway process of the member can decide a payment that is pending at this one.
     fn has_replicas(&self) -> bool {
         false

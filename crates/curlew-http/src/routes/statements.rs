@@ -9,8 +9,8 @@ use axum::http::{HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use curlew_api::{
-    MAX_STATEMENT_COUNT, Problem, ProblemKind, RefusalReason, RequestPosition, StatementQuery,
-    StatementRecord, StatementResult, Wait,
+    MAX_STATEMENT_COUNT, PaymentState, PaymentStatus, Problem, ProblemKind, RefusalReason,
+    RequestPosition, StatementQuery, StatementRecord, StatementResult, Wait,
 };
 use curlew_rules::{BalanceStatement, StatementPart};
 
@@ -56,9 +56,8 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
         || gateway.await_backend(gateway.backend.submit_statements(statements.clone(), position));
     let mut admission = admit().await;
     if let Ok((_, Submission { states, .. })) = &admission
-        && states.iter().filter_map(|it| it.get_refusal_reason()).any(RefusalReason::is_early)
+        && needs_recency(&gateway, &statements, states, position).await?
     {
-        // An outdated calendar must refuse no statement.
         gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
         admission = admit().await;
     }
@@ -99,6 +98,33 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
         close_connection(&connection, version, &mut response);
     }
     Ok(response)
+}
+
+/// Whether a block that the gateway lacks could change the admission of `statements`, whose parts have `states`.
+async fn needs_recency<B: GatewayBackend>(
+    gateway: &Gateway<B>,
+    statements: &[BalanceStatement],
+    states: &[PaymentState],
+    position: RequestPosition,
+) -> Result<bool, BackendError> {
+    // An outdated calendar must refuse no statement.
+    if states.iter().filter_map(|it| it.get_refusal_reason()).any(RefusalReason::is_early) {
+        return Ok(true);
+    }
+    // `as_of` is from a complete status, and a replica admits statements only after a read barrier.
+    if position.is_explicit || gateway.backend.has_replicas() {
+        return Ok(false);
+    }
+    // Until its date is closed, an accepted revision may have been written off and need a successor.
+    for (statement, parts) in statements.iter().zip(states.chunks(StatementPart::ALL.len())) {
+        let date = statement.settlement_date;
+        if parts.iter().all(|part| part.get_status() == PaymentStatus::Accepted)
+            && !gateway.await_backend(gateway.backend.is_day_closed(date)).await?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Ends `connection` after `response`.

@@ -238,6 +238,13 @@ impl GatewayBackend for Backend {
         self.prove_recency(query).await.map(drop)
     }
 
+    async fn is_day_closed(&self, date: SettlementDate) -> Result<bool, BackendError> {
+        self.read_index(
+            move |index| Ok(index.get_calendar()?.get_status(date) == DayStatus::Closed),
+        )
+        .await
+    }
+
     fn has_replicas(&self) -> bool {
         matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
     }

@@ -46,6 +46,10 @@ impl GatewayBackend for TestBackend {
         }
     }
 
+    async fn is_day_closed(&self, _: SettlementDate) -> Result<bool, BackendError> {
+        Ok(self.lock_state().is_day_closed)
+    }
+
     fn get_genesis(&self) -> Value {
         json!({"network": "test"})
     }
