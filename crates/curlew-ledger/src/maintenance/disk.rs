@@ -125,7 +125,7 @@ impl Disks {
                     || !resharing.has_pending_repair(auditor)
                     || may_strand_rows(context, resharing))
             {
-                resharing.withdraw_loss(auditor);
+                resharing.withdraw_loss(context, auditor);
                 has_withdrawal = true;
             }
             state.start_due_repair(context, resharing, auditor);

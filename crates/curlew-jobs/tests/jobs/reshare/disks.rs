@@ -448,3 +448,43 @@ fn deferred_repair_is_listed_as_an_unfinished_campaign() {
     assert_eq!(list_unfinished(simulation), []);
     assert_repaired(&mut network, 1..21);
 }
+
+/// Restarts 3 holders of row 1 from copies without it and a fourth with an empty disk, and runs for `run_ms`.
+/// Returns the fourth, whose backup has the row if `has_fourth_share`.
+fn strand_first_row(simulation: &mut Simulation, has_fourth_share: bool, run_ms: u64) -> AuditorId {
+    let auditors = Vec::from_iter(simulation.list_rows()[&1][..4].iter().map(|row| row.0));
+    for &auditor in &auditors[usize::from(has_fourth_share)..] {
+        let vault = simulation.get_vault(auditor);
+        vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+    }
+    auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+    add_payments(simulation);
+    restart_auditors(simulation, &auditors[..1], DiskState::Empty, 0);
+    restart_auditors(simulation, &auditors[1..], DiskState::Old, run_ms);
+    auditors[0]
+}
+
+#[test]
+fn intact_disk_that_returns_repairs_the_row_that_three_old_copies_lack() {
+    for run_ms in [1000, 2000, 4000, 60_000] {
+        let mut network = Network::start(3, 30);
+        let simulation = &mut network.simulation;
+        let height = simulation.blocks().len() as u64;
+        let auditor = strand_first_row(simulation, true, run_ms);
+        restart_auditors(simulation, &[auditor], DiskState::Old, 30_000);
+        assert_rows_move(&mut network, 1..2, height);
+    }
+}
+
+#[test]
+fn row_that_stays_stranded_after_a_disk_returns_starts_no_further_campaign() {
+    let mut network = Network::start(3, 30);
+    let simulation = &mut network.simulation;
+    let auditor = strand_first_row(simulation, false, 60_000);
+    restart_auditors(simulation, &[auditor], DiskState::Old, 60_000);
+    let campaigns = simulation.get_status().campaigns;
+    assert!(campaigns.iter().all(|it| it.end_time_ms.is_some()), "{campaigns:?}");
+    assert!(campaigns[0].stranded_count > 0, "{campaigns:?}");
+    simulation.run_for(300_000);
+    assert_eq!(simulation.get_status().campaigns, campaigns);
+}

@@ -1,5 +1,6 @@
 //! The losses and corruption that are recorded, and whose campaigns have yet to start.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_messages::genesis::AuditorId;
@@ -15,6 +16,16 @@ pub(super) struct DeferredRepair {
     loss_height: Option<u64>,
     /// The intervals between findings and between repairs bound its length.
     pub(super) corrupt_ranges: Vec<Range<u64>>,
+}
+
+/// The corruption campaigns to repeat after the next withdrawal of a loss. An auditor claims nothing in its own
+/// campaign, so a row of which it is the fourth holder moves only in that of another auditor.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StrandedCorruption {
+    /// By auditor, the ranges of its finished campaigns that have stranded rows.
+    ranges: BTreeMap<AuditorId, Vec<Range<u64>>>,
+    /// The block of the latest withdrawal.
+    withdrawal_height: u64,
 }
 
 fn repairs_loss(campaign: &Campaign) -> bool {
@@ -70,8 +81,8 @@ impl Resharing {
     }
 
     /// Replaces the undeclared loss of `auditor` with corruption at all positions, so that the shares that it
-    /// claims take part in repairs.
-    pub(crate) fn withdraw_loss(&mut self, auditor: AuditorId) {
+    /// claims take part in repairs. The corruption that has stranded rows is repaired once more.
+    pub(crate) fn withdraw_loss(&mut self, context: &Context<'_>, auditor: AuditorId) {
         let height = self.losses.get_first_generation(auditor);
         let loss = Losses::from_iter([(auditor, height)]);
         self.losses.remove_repaired(&loss);
@@ -81,6 +92,32 @@ impl Resharing {
         self.deferred_repairs.remove(&auditor);
         self.record_corruption(auditor, 0..u64::MAX);
         self.has_withdrawn_loss = true;
+        self.stranded_corruption.withdrawal_height = context.now.height;
+        for (auditor, ranges) in std::mem::take(&mut self.stranded_corruption.ranges) {
+            ranges.into_iter().for_each(|range| self.record_corruption(auditor, range));
+        }
+    }
+
+    /// If the finished `campaign` is a repair of corruption that has stranded rows, repeats it after the next
+    /// withdrawal of a loss, or now if one was withdrawn while it ran.
+    pub(super) fn record_stranded_corruption(
+        &mut self,
+        context: &Context<'_>,
+        campaign: &Campaign,
+    ) {
+        let Purpose::Corruption(auditor) = campaign.status.purpose else { return };
+        if campaign.status.stranded_count == 0 || !context.network.has_revised_rules() {
+            return;
+        }
+        let start_height = campaign.losses.get_first_generation(auditor);
+        let ranges = campaign.scope.ranges.iter().cloned();
+        if start_height < self.stranded_corruption.withdrawal_height {
+            return ranges.for_each(|range| self.record_corruption(auditor, range));
+        }
+        let all_ranges = self.create_full_scope(context, Vec::new()).ranges;
+        let known = self.stranded_corruption.ranges.entry(auditor).or_default();
+        known.extend(ranges);
+        *known = restrict_ranges(&all_ranges, known);
     }
 
     /// Repairs the remaining losses once more, since their campaigns may have stranded rows that have 4

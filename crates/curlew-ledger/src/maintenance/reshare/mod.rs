@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use self::attempt::{Attempt, Environment};
 use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
-use self::deferral::DeferredRepair;
+use self::deferral::{DeferredRepair, StrandedCorruption};
 use self::disputes::Disputes;
 use self::drains::StrandedRows;
 use self::suspects::Suspects;
@@ -90,6 +90,8 @@ pub(crate) struct Resharing {
     disputes: Disputes,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     stranded_rows: StrandedRows,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    stranded_corruption: StrandedCorruption,
 }
 
 impl Default for Resharing {
@@ -112,6 +114,7 @@ impl Default for Resharing {
             has_withdrawn_loss: false,
             disputes: Disputes::default(),
             stranded_rows: StrandedRows::default(),
+            stranded_corruption: StrandedCorruption::default(),
         }
     }
 }
@@ -315,7 +318,9 @@ impl Resharing {
             moved.push(progress.moved);
         }
         self.dispute_overdue_rows(context);
-        for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
+        let finished = self.campaigns.extract_if(.., |_, campaign| campaign.is_finished());
+        for (_, campaign) in Vec::from_iter(finished) {
+            self.record_stranded_corruption(context, &campaign);
             // A stranded row still names its lost holders.
             if matches!(campaign.status.purpose, Purpose::Loss(_))
                 && campaign.status.stranded_count == 0

@@ -66,6 +66,7 @@ impl From<Resharing> for super::Resharing {
             has_withdrawn_loss: false,
             disputes: Default::default(),
             stranded_rows: Default::default(),
+            stranded_corruption: Default::default(),
         }
     }
 }
