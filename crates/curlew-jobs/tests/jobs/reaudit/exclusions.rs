@@ -7,7 +7,8 @@ use curlew_sim::JobBehaviour::{self, TamperedFragments, WithheldFragments};
 use curlew_sim::JobLiar;
 
 use super::*;
-use crate::support::sweep_seeds;
+use crate::reshare::collusion::SUBSHARE_ROUND;
+use crate::support::{crash_auditors, erase_disks, sweep_seeds};
 
 /// Each of `byzantine` is an auditor's index, its behaviour and the probability of a deviation. The
 /// links have so much jitter that honest auditors miss deadlines after they have waited for one.
@@ -66,4 +67,54 @@ fn reaudit_excludes_auditors_that_deny_their_rows() {
         });
         assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     });
+}
+
+/// The auditor without a seat in the last job whose tag checks completed.
+const SPARE_AUDITOR: AuditorId = AuditorId(7);
+
+/// Returns a network of 8 firms whose last tag check aborted while [`SPARE_AUDITOR`] had a seat. The rows
+/// of that job have since moved from 6 holders, which needs no tag check.
+fn start_after_aborted_tag_check(seed: u64) -> Simulation {
+    let mut simulation = start_with_new_policy(Config::new(seed, 8));
+    for (crashed, is_aborted) in [(SPARE_AUDITOR, false), (AuditorId(6), true)] {
+        simulation.set_fragment_filter(move |sender, _, fragment| {
+            !is_aborted || sender != AuditorId(2) || fragment.round <= SUBSHARE_ROUND
+        });
+        let crash = crash_auditors(&mut simulation, &[crashed]);
+        erase_disks(&mut simulation, &[AuditorId(1)]);
+        simulation.run_for(20_000);
+        assert_eq!(has_seven_holders_per_row(&simulation), !is_aborted);
+        simulation.end_fault(crash);
+        assert!(run_until(&mut simulation, TIMEOUT_MS, has_seven_holders_per_row));
+        simulation.run_for(20_000);
+    }
+    simulation.set_fragment_filter(|_, _, _| true);
+    simulation
+}
+
+fn has_seven_holders_per_row(simulation: &Simulation) -> bool {
+    simulation.list_rows().values().all(|rows| rows.len() >= 7)
+}
+
+#[test]
+fn reaudit_excludes_a_liar_after_an_aborted_tag_check() {
+    sweep_seeds(&[0], |seed| {
+        let mut simulation = start_after_aborted_tag_check(seed);
+        simulation.set_fragment_filter(|sender, _, fragment| {
+            sender != AuditorId(0) || fragment.round <= SUBSHARE_ROUND
+        });
+        assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, PAYMENT_COUNT);
+    });
+}
+
+#[test]
+fn exclusion_after_an_aborted_tag_check_expires() {
+    let mut simulation = start_after_aborted_tag_check(0);
+    for (delay_ms, is_seat_expected) in [(0, false), (600_000, true)] {
+        simulation.run_for(delay_ms);
+        decide_motion(&mut simulation, &Motion::Refresh).unwrap();
+        simulation.run_for(20_000);
+        let has_seat = simulation.list_rows().values().flatten().any(|it| it.0 == SPARE_AUDITOR);
+        assert_eq!(has_seat, is_seat_expected, "after {delay_ms} ms");
+    }
 }

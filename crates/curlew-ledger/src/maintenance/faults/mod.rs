@@ -175,6 +175,7 @@ impl FaultTable {
 
     pub(super) fn remove_expired(&mut self, now_ms: u64) {
         self.failures.retain(|failure| now_ms < failure.expiry_ms);
+        self.tag_checks.remove_expired(now_ms);
     }
 
     /// Removes a hitting set of the conflicts of `query` from `selection`, as far as firms are spare.

@@ -390,6 +390,7 @@ impl Attempt {
         if context.network.has_revised_rules() && !checked.is_empty() {
             context.fault_table.tag_checks.record_job(
                 context.network,
+                context.now.time_ms,
                 excluded,
                 !aborted.is_empty(),
             );

@@ -432,7 +432,10 @@ impl Planner {
         let mut selection = Selection::new(context.network, receivers, max_firm_count);
         // The other receivers also reach the holders in `cover`.
         selection.exclude_group(|id| links.has_endpoint(id));
-        selection.exclude_group(|id| context.fault_table.tag_checks.excludes_auditor(id));
+        // This exclusion can take every spare firm, and a re-audit needs one for the auditor that aborts it.
+        if !is_for_reaudit || task.retry.attempt_count > 0 {
+            selection.exclude_group(|id| context.fault_table.tag_checks.excludes_auditor(id));
+        }
         let alternatives = context
             .fault_table
             .exclude_hitting_set(&mut selection, Query::for_seats(CommitteeKind::Row));
