@@ -40,12 +40,13 @@ pub(super) async fn get_certificate(
     // Another process of the member may have served the verdict from a block that this one lacks.
     if matches!(result, Err(BackendError::VerdictPending))
         && !matches!(recovery, Recovery::CompleteIndex { .. })
-        && backend.find_batch(position).await?.is_some_and(is_own)
+        && let Some(is_own_payment) = backend.find_batch(position).await?.map(is_own)
     {
         backend.prove_recency(RecencyQuery::Periodic).await?;
         let recovery = backend.driver.get_recovery();
         return match assemble_certificate(backend, position, Duration::ZERO).await {
-            Err(error @ BackendError::VerdictPending) => {
+            // The verdict of another member's payment is served only from a block.
+            Err(error @ BackendError::VerdictPending) if is_own_payment => {
                 let check = recovery.check_pending_verdict(backend.member, position);
                 check.map_err(create_unavailable_error).and(Err(error))
             }

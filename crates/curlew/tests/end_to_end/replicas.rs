@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use curlew_client::ClientConfig;
 use curlew_client::api::Wait;
+use curlew_client::{Client, ClientConfig};
 use curlew_devnet::cluster::monitoring::{Probe, check_probe};
 use curlew_node::config::{ConfigFile, GatewayConfig};
 use serde_json::{Value, json};
@@ -125,6 +125,25 @@ fn commands_fail_over_and_accept_each_payment_and_advice_once() {
     cluster.run_command("day close 2027-01-08").expect_success();
     let report = cluster.run_command("day report 2027-01-08").expect_rows();
     assert_eq!(Vec::from_iter(report.iter().map(|row| &row["daily_conservation"])), ["pass"; 3]);
+}
+
+#[test]
+fn replica_without_recency_calls_no_certificate_of_another_member_pending() {
+    let (cluster, runtime) = (start_replicated_cluster(), tokio::runtime::Runtime::new().unwrap());
+    let mut config = ClientConfig::load(cluster.get_path("cluster/clients/m01.toml")).unwrap();
+    config.replica_urls.clear();
+    let (reader, sender) = (Client::new(&config).unwrap(), cluster.create_client("m02"));
+    // The payment stays pending for an acceptance timeout.
+    cluster.run_command("cluster stop f01-a1 f02-a1").expect_success();
+    cluster.write_payments("p.csv", &["a,m02,m03,D,C,5.00,EUR,2027-01-08"]);
+    let submission = sender.submit_payments(cluster.read_payments("p.csv"), Wait::None, TIMEOUT);
+    runtime.block_on(submission).unwrap();
+    wait_until("the reader has position 1", || {
+        runtime.block_on(reader.get_status()).ok().filter(|status| status.next_position > 1)
+    });
+    cluster.run_command("cluster stop f05-ledger f06-ledger f07-ledger").expect_success();
+    let error = runtime.block_on(reader.get_certificate::<Value>(1)).unwrap_err();
+    assert_ne!(error.get_problem().map(|problem| problem.status), Some(409), "{error}");
 }
 
 #[test]
