@@ -23,6 +23,11 @@ struct Quorum {
     reduced: Motion,
 }
 
+/// The result of a re-audit's decision is its policy version.
+fn get_reaudit_version(motion: &Motion) -> Option<u64> {
+    motion.get_reaudit().map(|it| it.rule_version.policy.version)
+}
+
 impl Services {
     /// Applies the `requests` of a block, and emits its decisions and receipts.
     pub(in crate::maintenance) fn apply_requests(
@@ -60,10 +65,11 @@ impl Services {
         self.motions.approvals.clear();
         let view = StateView { services: self, context, network: context.network };
         let records = Vec::from_iter(self.motions.decisions.iter().filter_map(|decision| {
+            let motion = self.motions.contents.get(&decision.motion)?;
             Some(Record {
-                changed: view.list_values(self.motions.contents.get(&decision.motion)?).0,
+                changed: view.list_values(motion).0,
                 decided_at: Instant { height: decision.height, ..context.now },
-                result: decision.result.clone(),
+                result: decision.result.clone().map(|id| id.or(get_reaudit_version(motion))),
             })
         }));
         records.into_iter().for_each(|record| self.motions.book.record_decision(record));
@@ -133,8 +139,7 @@ impl Services {
     fn decide_motions(&mut self, context: &mut Context<'_>) {
         while let Some(Quorum { changed, firms, signed, reduced }) = self.find_quorum(context) {
             let result = self.apply_motion(context, reduced.clone());
-            let version = reduced.get_reaudit().map(|it| it.rule_version.policy.version);
-            let result = result.map(|id| id.or(version));
+            let result = result.map(|id| id.or(get_reaudit_version(&reduced)));
             let (motion, height) = (signed.compute_digest(), context.now.height);
             let decision = Decision { motion, height, firms, result: result.clone() };
             context.emit(MaintenanceEvent::Decided(decision.clone()));

@@ -1,6 +1,7 @@
 //! One scripted case for each rule.
 
 use curlew_messages::NodeId;
+use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::maintenance::Approval;
 use curlew_messages::maintenance::ApprovalOutcome::*;
 use curlew_messages::roster::Status;
@@ -146,6 +147,40 @@ fn upgrade_voids_pending_approvals_and_remembers_decisions() {
     }));
     let status = add_entries(&mut simulation, &late_runs);
     assert_eq!((status.pending_motions.len(), status.schedule.retention_ms), (0, Some(2 << 30)));
+}
+
+#[test]
+fn reaudit_from_before_the_upgrade_is_repeatable_after_a_change_of_the_other_rule() {
+    let fixture = Fixture::new(&Config { has_revised_rules: false, ..Config::new(0, 8) });
+    let mut chain = Chain { ledger: Ledger::new(fixture.network.clone()), fixture, height: 0 };
+    let execute_entries = |chain: &mut Chain, bodies: Vec<EntryBody>| {
+        let entries = Vec::from_iter(bodies.into_iter().map(|it| chain.fixture.sign_entry(it)));
+        chain.execute_block(0, &entries);
+    };
+    let policy = Policy::new(3, [create_limit_row(0)], create_list(0), SizeClass::Two).unwrap();
+    let uploads = (0..6).flat_map(|it| chain.fixture.upload_policy(FirmId(it), 1, 0, &policy));
+    chain.execute_block(0, &Vec::from_iter(uploads));
+    let opening = SessionOpening { member: MEMBER, session: 1, nonce: Tag([0; 16]) };
+    execute_entries(&mut chain, vec![EntryBody::SessionOpening(opening)]);
+    assert_eq!(chain.submit_batches(MEMBER, 0..1), 1);
+    let Command::Motion(motion) = chain.create_reaudit(Rule::Sanctions) else { unreachable!() };
+    let height = chain.height;
+    let approvals = (0..6).map(|it| Approval { firm: FirmId(it), height, motion: motion.clone() });
+    execute_entries(&mut chain, approvals.map(EntryBody::Approval).collect());
+    let attestations = Vec::from_iter(chain.fixture.network.firms().map(|firm| {
+        let keystore = chain.fixture.get_keystore(NodeId::Ledger(firm));
+        ReleaseAttestation::sign(&chain.fixture.network, firm, &*keystore)
+    }));
+    let activation = Activation { firm: FirmId(0), attestations };
+    execute_entries(&mut chain, vec![EntryBody::Activation(activation)]);
+    chain.advance_time(&[0; 2]);
+
+    chain.pass_command(&Command::Limits(vec![create_limit_row(1)]));
+    let reaudit = chain.create_reaudit(Rule::Sanctions);
+    assert_outcome!(chain.run_command(0..8, &reaudit, APPROVE), Unchanged { result: Some(1), .. });
+    assert_outcome!(chain.run_command(0..1, &reaudit, SUPERSEDE), Pending(_));
+    chain.pass_command(&Command::List(1));
+    chain.pass_command(&chain.create_reaudit(Rule::Sanctions));
 }
 
 #[test]
