@@ -3,6 +3,7 @@
 
 mod former_ids;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Cursor, Read};
@@ -75,8 +76,10 @@ impl Read for PositionalReader {
 pub struct FileSummary {
     /// The number of distinct payments.
     pub payment_count: u64,
-    /// The indices of the rows that repeat an earlier one, in ascending order.
+    /// The indices of the rows that another one is submitted for, in ascending order.
     pub duplicate_indices: Vec<u32>,
+    /// The index of each submitted row that is not the first of its payment, with that of the first.
+    pub first_indices: BTreeMap<u32, u32>,
     /// Whether a conversion to CSV needs the column of former records.
     pub needs_former_fields: bool,
 }
@@ -308,6 +311,9 @@ fn find_repetitions(mut fingerprints: Vec<Fingerprint>) -> (FileSummary, Vec<(u3
         let has_references =
             |row: &&Fingerprint| row.references.is_some() && row.content == rows[0].content;
         let original = rows.iter().find(has_references).unwrap_or(&rows[0]);
+        if original.index != rows[0].index {
+            summary.first_indices.insert(original.index, rows[0].index);
+        }
         for row in rows.iter().filter(|row| row.index != original.index) {
             let is_duplicate = row.content == original.content
                 && (row.references.is_none() || row.references == original.references);

@@ -4,7 +4,7 @@ mod checks;
 mod chunk;
 mod window;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,7 +49,9 @@ pub async fn submit_file(
     let sender = Arc::new(ChunkSender::new(gateways, options.wait, options.timeout));
     let mut source = RowSource {
         file,
+        moved_rows: read_moved_rows(file, &summary.first_indices).await?,
         chunks: file.read_chunks()?,
+        first_indices: summary.first_indices,
         duplicate_indices: summary.duplicate_indices.into_iter().peekable(),
         next_index: 0,
         buffer: VecDeque::new(),
@@ -97,11 +99,33 @@ pub async fn submit_file(
     fail_on_errors(errors.iter().map(|error| format!("{error:#}")).collect())
 }
 
+/// Returns the rows at the keys of `first_indices`, each under the index of its payment's first row.
+async fn read_moved_rows(
+    file: &PaymentFile,
+    first_indices: &BTreeMap<u32, u32>,
+) -> anyhow::Result<BTreeMap<u32, Row>> {
+    let mut moved_rows = BTreeMap::new();
+    if first_indices.is_empty() {
+        return Ok(moved_rows);
+    }
+    let (mut chunks, mut indices) = (file.read_chunks()?, 0..);
+    while let Some(rows) = chunks.recv().await.transpose()? {
+        for (row, index) in rows.into_iter().zip(&mut indices) {
+            moved_rows.extend(first_indices.get(&index).map(|&first_index| (first_index, row)));
+        }
+    }
+    Ok(moved_rows)
+}
+
 /// The distinct rows of a file, released on schedule.
 struct RowSource<'a> {
     file: &'a PaymentFile,
     chunks: ChunkReceiver,
     duplicate_indices: Peekable<std::vec::IntoIter<u32>>,
+    /// As in [`FileSummary`].
+    first_indices: BTreeMap<u32, u32>,
+    /// The result of [`read_moved_rows`], without the rows that have been buffered.
+    moved_rows: BTreeMap<u32, Row>,
     /// The index of the first row of the next chunk.
     next_index: u32,
     buffer: VecDeque<Row>,
@@ -117,7 +141,9 @@ impl RowSource<'_> {
             let Some(rows) = self.chunks.recv().await.transpose()? else { break };
             self.file.ensure_unchanged()?;
             for row in rows {
-                if self.duplicate_indices.next_if_eq(&self.next_index).is_none() {
+                if self.duplicate_indices.next_if_eq(&self.next_index).is_some() {
+                    self.buffer.extend(self.moved_rows.remove(&self.next_index));
+                } else if !self.first_indices.contains_key(&self.next_index) {
                     self.buffer.push_back(row);
                 }
                 self.next_index += 1;

@@ -16,6 +16,22 @@ fn repeated_row_gets_one_advice() {
 }
 
 #[test]
+fn repeated_payment_has_the_order_of_its_first_row_and_the_references_of_its_copy() {
+    let cluster = TestCluster::start(1);
+    let submit_rows = |rows: &[(&str, &str)]| {
+        let rows = rows.iter().map(|(id, it)| format!("\n{id},m01,m02,D,C,1,EUR,2027-01-08,{it}"));
+        let text = format!("{PAYMENT_HEADER},message_references{}", String::from_iter(rows));
+        cluster.write_file("p.csv", text);
+        cluster.run_command("submit p.csv --wait")
+    };
+    let rows = [("a", ""), ("b", ""), ("c", ""), ("b", "B"), ("a", "A"), ("a", ""), ("d", "D")];
+    let reports = submit_rows(&rows).expect_rows();
+    assert_eq!(Vec::from_iter(reports.iter().map(|it| &it["payment_id"])), ["a", "b", "c", "d"]);
+    submit_rows(&[("a", "A"), ("b", "B")]).expect_success();
+    submit_rows(&[("a", "B"), ("b", "A")]).expect_error(&["line 2", "line 3"]);
+}
+
+#[test]
 fn large_payments_are_split_into_requests_below_the_body_limit() {
     let cluster = TestCluster::start(1);
     let names =
