@@ -43,3 +43,33 @@ A model tester of this fix found two, both in UTC+9 written as UTC. The first ge
 
 The date of a closing balance now stands unless more evidence contradicts it. Of that tester's 30,000 statements, 24,965 are right. 6 were right only before the fix, against 151 in its first version.
 Each of the 6 ends at the local midnight that starts its last day, and is written in UTC. Release 0.2.0, which always took the date of `CLBD`, is right for 469 others, against 668; 282 of them are now refused.
+
+## Second regressions
+
+Another model tester found three cases in UTC, each with value dates. Release 0.2.0 read the first and the third correctly.
+
+| statement | cause | now | test that failed before |
+| --- | --- | --- | --- |
+| 06:00Z to 06:00Z from Tokyo, with the previous day's `OPBD`, also filed that day. | Only a start from 07:00Z could follow a business day. | Right from 06:00Z, and refused before. | `business_day_from_an_afternoon_in_utc_gives_no_row_for_its_first_date` |
+| 08:00Z to 07:59:59Z with timed balances and one entry after 00:00Z moved to the next day. | That entry counted for the last date in spite of its value date. | Refused, since a back-valued entry from Asia looks the same. Right with an earlier entry. | `late_entry_in_utc_does_not_move_a_statement_to_the_next_day` |
+| The first of two pages filed the day before the period. | A page that ends before the period's last date was not aligned. | Right if the opening balance shows the first day. Otherwise refused from 06:00Z, if both end dates would get a row. | `first_page_has_the_first_date_only_if_the_last_page_lacks_the_last` |
+
+On processes, the first and the third case pass. In the second, `statement submit` exits with 1 and replaces nothing.
+
+**Failed attempts.** Refusing every undecided first page refused ordinary American statements with an idle first day. Omitting its first date lost a true idle day in 4 generated statements.
+
+**Measurement.** The testers' two generators, with 70,000 seeds each, gave 140,000 statements of one page and 66,183 of two. Unusual styles have the same weight as usual ones.
+
+| rows | before | after |
+| --- | --- | --- |
+| right | 172,289 | 172,509 |
+| an error | 12,363 | 12,527 |
+| wrong | 21,531 | 21,147 |
+
+No statement that was right or refused became wrong.
+
+**Cost.** 21 that were right are refused. 18 of them are American periods in UTC that start with an idle day and end at the midnight that starts their last day. In the other 3, the last day's only entry is back-valued.
+The generators have no such period from UTC-6. It equals the statement from Tokyo, and so gets no row for its idle first day.
+
+**Open.** A first page from before 06:00Z can still file the previous day: `known_issue_first_page_from_an_early_hour_in_utc_gives_no_row_for_its_first_date`.
+Even with value dates, wrong rows remain for night cycles with timed balances, and for several days in UTC with bookings after 00:00Z.

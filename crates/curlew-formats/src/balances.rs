@@ -87,6 +87,8 @@ struct IdleDays {
     first_date: SettlementDate,
     /// Whether the statement covers several days, and not only follows an earlier balance.
     is_within_period: bool,
+    /// If a later page of the statement has a row of this date, `first_date` may not be covered.
+    conflicting_date: Option<SettlementDate>,
 }
 
 /// Whether the text of `reader` starts like a balance file rather than a payments file.

@@ -286,13 +286,14 @@ fn statement_of_a_night_cycle_keeps_the_date_of_its_balances() {
     }
 }
 
-/// Returns the rows of one statement, which opens with 500. Each date is a day, or a day and a time. Each
-/// entry has an amount of 10, a booking date and, unless that is empty, a value date.
-fn read_dated_statement(
+/// Each date is a day, or a day and a time. Each entry has an amount of 10, a booking date and, unless
+/// that is empty, a value date.
+fn format_dated_statement(
     [start, end]: [&str; 2],
     [code, opening_date, closing_date]: [&str; 3],
+    opening_balance: u32,
     entries: &[[&str; 2]],
-) -> Result<Vec<String>, InputError> {
+) -> String {
     let format_date = |name: &str, date: &str| match date.len() {
         0 => String::new(),
         2 => format!("<{name}><Dt>2027-03-{date}</Dt></{name}>"),
@@ -303,12 +304,23 @@ fn read_dated_statement(
     };
     let mut statement =
         format!("<FrToDt><FrDtTm>2027-03-{start}</FrDtTm><ToDtTm>2027-03-{end}</ToDtTm></FrToDt>");
-    statement += &format_dated_balance(code, opening_date, 500);
-    statement += &format_dated_balance("CLBD", closing_date, 500 + 10 * entries.len() as u32);
+    statement += &format_dated_balance(code, opening_date, opening_balance);
+    statement +=
+        &format_dated_balance("CLBD", closing_date, opening_balance + 10 * entries.len() as u32);
     for [booking_date, value_date] in entries {
         let dates = format_date("BookgDt", booking_date) + &format_date("ValDt", value_date);
         statement += &format_entry(1, 10).replace(&format_date("BookgDt", "01"), &dates);
     }
+    statement
+}
+
+/// Returns the rows of one statement of [`format_dated_statement`], which opens with 500.
+fn read_dated_statement(
+    period: [&str; 2],
+    balances: [&str; 3],
+    entries: &[[&str; 2]],
+) -> Result<Vec<String>, InputError> {
+    let statement = format_dated_statement(period, balances, 500, entries);
     read_statements(&[statement]).map(|file| format_days(&file))
 }
 
@@ -458,4 +470,64 @@ fn business_day_in_utc_may_have_under_24_hours() {
     let period = ["03T10:00:00Z", "04T07:00:00Z"];
     let days = read_dated_statement(period, ["OPBD", "04", "04"], &[["04", "04"]]);
     assert_eq!(days.unwrap(), ["04 500 510"]);
+}
+
+#[test]
+fn business_day_from_an_afternoon_in_utc_gives_no_row_for_its_first_date() {
+    let read_days = |period, day| read_dated_statement(period, ["OPBD", "02", day], &[[day, day]]);
+    assert_eq!(read_days(["02T06:00:00Z", "03T06:00:00Z"], "03").unwrap(), ["03 500 510"]);
+    let days = read_days(["02T06:00:00Z", "04T06:00:00Z"], "04").unwrap();
+    assert_eq!(days, ["03 500 500", "04 500 510"]);
+    // 04:00Z is an afternoon in Sydney and a midnight in New York.
+    assert_error(read_days(["02T04:00:00Z", "03T04:00:00Z"], "03"), "period is ambiguous");
+}
+
+#[test]
+fn late_entry_in_utc_does_not_move_a_statement_to_the_next_day() {
+    let period = ["02T08:00:00Z", "03T07:59:59Z"];
+    let read_days = |entries: &[[&str; 2]]| {
+        read_dated_statement(period, ["OPBD", period[0], period[1]], entries)
+    };
+    let entries = [["02T18:00:00Z", "02"], ["03T00:30:00Z", "02"]];
+    // Alone, the late entry may also be a back-valued one of a bank in Tokyo.
+    assert_error(read_days(&entries[1..]), "period is ambiguous");
+    assert_eq!(read_days(&entries).unwrap(), ["02 500 520"]);
+}
+
+/// Returns the rows of two pages from day 2 to day 4, with one entry on day 3 and one on `last_day`.
+fn read_two_pages(
+    time: &str,
+    opening_date: &str,
+    last_day: &str,
+) -> Result<Vec<String>, InputError> {
+    let [start, end] = ["02", "04"].map(|day| format!("{day}T{time}"));
+    let format_page = |balances, opening_balance, day, code: &str| {
+        let balance_type = format!("<Cd>{code}</Cd></CdOrPrtry>");
+        format_dated_statement([&start, &end], balances, opening_balance, &[[day, day]])
+            .replace(&balance_type, &format!("{balance_type}<SubTp><Cd>INTM</Cd></SubTp>"))
+    };
+    let pages = [
+        format_page(["OPBD", opening_date, "03"], 500, "03", "CLBD"),
+        format_page(["OPBD", "03", last_day], 510, last_day, "OPBD"),
+    ];
+    read_statements(&pages).map(|file| format_days(&file))
+}
+
+#[test]
+fn first_page_has_the_first_date_only_if_the_last_page_lacks_the_last() {
+    for opening_date in ["02", "02T09:00:00Z"] {
+        assert_error(read_two_pages("09:00:00Z", opening_date, "04"), "period is ambiguous");
+    }
+    for opening_date in ["03", "03T00:00:00"] {
+        let days = read_two_pages("09:00:00Z", opening_date, "04").unwrap();
+        assert_eq!(days, ["03 500 510", "04 510 520"], "{opening_date}");
+    }
+    assert_eq!(read_two_pages("08:00:00Z", "02", "03").unwrap(), ["02 500 500", "03 500 520"]);
+}
+
+#[test]
+#[should_panic(expected = "the first page files the previous day")]
+fn known_issue_first_page_from_an_early_hour_in_utc_gives_no_row_for_its_first_date() {
+    let days = read_two_pages("04:00:00Z", "02", "04").unwrap();
+    assert_eq!(days, ["03 500 510", "04 510 520"], "the first page files the previous day");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use curlew_rules::SettlementDate;
 
-use super::period::is_weekday;
+use super::period::{describe_ambiguity, is_weekday};
 use super::{BalanceRow, MAX_ROW_COUNT, build_row_count_error};
 use crate::InputError;
 
@@ -81,6 +81,17 @@ fn join_rows(rows: &[&BalanceRow]) -> Result<(BalanceRow, Vec<String>), InputErr
     Ok((first, warnings))
 }
 
+/// Whether the `Stmt` of `statements[0]` has a row of `date`. Its pages have the same period.
+fn has_later_day(statements: &[BalanceRow], date: SettlementDate) -> bool {
+    let first = &statements[0];
+    let has_same_period = |row: &&BalanceRow| {
+        (&row.account, row.currency, row.sequence[0])
+            == (&first.account, first.currency, first.sequence[0])
+    };
+    let row_count = usize::from(date.0.saturating_sub(first.date.0)) + 1;
+    statements.iter().take(row_count).take_while(has_same_period).any(|row| row.date == date)
+}
+
 /// Returns the days without entries that `statements`, in the order of [`combine_rows`], cover: the
 /// weekdays of a statement of several days, and then all others.
 pub(super) fn list_idle_days(
@@ -90,6 +101,10 @@ pub(super) fn list_idle_days(
     for (index, statement) in statements.iter().enumerate() {
         let Some(idle_days) = statement.idle_days else { continue };
         let mut first_date = idle_days.first_date;
+        if idle_days.conflicting_date.is_some_and(|date| has_later_day(&statements[index..], date))
+        {
+            return Err(InputError::new(describe_ambiguity(first_date)).with_line(statement.line));
+        }
         if let Some(previous) = statements[..index].last()
             && previous.member.eq_ignore_ascii_case(&statement.member)
             && previous.currency == statement.currency

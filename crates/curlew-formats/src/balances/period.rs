@@ -42,6 +42,8 @@ pub(super) struct EntrySums {
     last_booking_date: Option<SettlementDate>,
     /// The same if a booking time may be in a time zone that is ahead of its value date's.
     last_local_date: Option<SettlementDate>,
+    /// The same if a booking may also be in the night cycle of its value date.
+    last_local_cycle_date: Option<SettlementDate>,
     currency: Option<Currency>,
     /// The entries have several currencies, or an amount is invalid.
     has_unknown_amount: bool,
@@ -65,6 +67,7 @@ impl EntrySums {
                 |(booked, value)| (booked.0.checked_sub(value.0) == Some(1)).then_some(value),
             );
         self.last_local_date = self.last_local_date.max(local_date.or(booking_date));
+        self.last_local_cycle_date = self.last_local_cycle_date.max(local_date.or(cycle_date));
         let sum = self.amounts_by_date.entry(date).or_default();
         let cycle_sum = self.amounts_by_cycle_date.entry(cycle_date).or_default();
         match parse_signed_amount(entry) {
@@ -208,17 +211,13 @@ pub(super) fn split_into_days(
     row: BalanceRow,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<BalanceRow>, InputError> {
-    let build_ambiguity_error = |date| {
-        let cause = format!(
-            "the statement's period is ambiguous: it may or may not include the business day \
-             {date}; expected FrToDt from a morning or an evening, or the balances of each day as CSV"
-        );
-        Err(statement.build_error("Stmt", cause))
-    };
+    let build_ambiguity_error = |date| Err(statement.build_error("Stmt", describe_ambiguity(date)));
     let alignment = Boundaries::from_statement(statement, [opening, closing], entries, &row)
         .map_or(Alignment::AsWritten, |boundaries| boundaries.find_alignment());
     let (closing_date, entries) = match alignment {
-        Alignment::AsWritten | Alignment::StartsInEvening => (row.date, entries.clone()),
+        Alignment::AsWritten | Alignment::StartsInEvening | Alignment::ExcludesEitherEnd(_) => {
+            (row.date, entries.clone())
+        }
         Alignment::EndsOn(date) => (date, entries.merge_dates(row.date, date)),
         Alignment::NightCycle(date) => (row.date, entries.merge_dates(date, row.date)),
         Alignment::Ambiguous(date) => return build_ambiguity_error(date),
@@ -254,6 +253,10 @@ pub(super) fn split_into_days(
     let idle_days = IdleDays {
         first_date: SettlementDate(first_covered_date.max(earliest_date)),
         is_within_period: period.is_some() || has_other_dates,
+        conflicting_date: match alignment {
+            Alignment::ExcludesEitherEnd(date) => Some(date),
+            _ => None,
+        },
     };
     let row = BalanceRow { idle_days: (is_itemized || is_unchanged).then_some(idle_days), ..row };
 
@@ -301,6 +304,13 @@ pub(super) fn split_into_days(
         "line {line}: {description}; the balances of each day are computed from the booked entries"
     ));
     Ok(compute_daily_rows(entries, &row))
+}
+
+pub(super) fn describe_ambiguity(date: SettlementDate) -> String {
+    format!(
+        "the statement's period is ambiguous: it may or may not include the business day {date}; \
+         expected FrToDt from a morning or an evening, or the balances of each day as CSV"
+    )
 }
 
 /// Returns a row for each date that has entries, and for the closing date.

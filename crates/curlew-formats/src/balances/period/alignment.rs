@@ -15,6 +15,9 @@ use crate::xml::Element;
 /// From this hour, a UTC time is an evening in Asia or Australia as well as a midnight in America.
 const FIRST_PACIFIC_HOUR: i8 = 7;
 
+/// From this hour, a UTC time is 15:00 or later in Tokyo, when a business day can end.
+const FIRST_ASIAN_CLOSING_HOUR: i8 = 6;
+
 /// A night cycle ends sooner after its start.
 const MAX_NIGHT_DURATION: SignedDuration = SignedDuration::from_hours(12);
 
@@ -29,6 +32,8 @@ pub(super) enum Alignment {
     NightCycle(SettlementDate),
     /// The period starts in an evening that is a morning in the time zone of the statement.
     StartsInEvening,
+    /// The first date of the period is ambiguous if a later page has a row of this, its last date.
+    ExcludesEitherEnd(SettlementDate),
     /// The period may start with the business day of this date, or with the next.
     Ambiguous(SettlementDate),
 }
@@ -65,14 +70,53 @@ impl<'a> Boundaries<'a> {
     pub(super) fn find_alignment(&self) -> Alignment {
         let is_morning =
             |time: DateTime| time.time() > Time::MIN && time.hour() < FIRST_MIDNIGHT_HOUR;
-        if is_morning(self.start)
-            && is_morning(self.end)
-            && self.start_date < self.end_date
-            && self.end_date == self.row.date
-        {
-            return self.align_morning_period();
+        if is_morning(self.start) && is_morning(self.end) && self.start_date < self.row.date {
+            if self.row.date == self.end_date {
+                return self.align_morning_period();
+            }
+            if self.row.date < self.end_date && self.row.is_intermediate == [false, true] {
+                return self.align_first_page();
+            }
         }
         self.align_ended_period()
+    }
+
+    fn is_whole_days(&self) -> bool {
+        let duration = self.end.duration_since(self.start);
+        // A change of daylight saving time adds or removes an hour.
+        duration < MAX_DAY_DURATION || (duration.as_mins() + 61) % (24 * 60) <= 121
+    }
+
+    /// Whether the business day `start_date` may have ended in Asia when the period starts.
+    fn may_start_after_closing(&self) -> bool {
+        self.is_utc && self.start.hour() >= FIRST_ASIAN_CLOSING_HOUR
+    }
+
+    /// Whether an entry or the opening balance shows that `start_date` is a day of the statement.
+    fn has_first_date(&self) -> bool {
+        let opens_earlier =
+            find_date(self.opening, &["Dt/Dt"]).is_some_and(|date| date < self.start_date);
+        self.entries.has_date(self.start_date) || (opens_earlier && is_weekday(self.start_date))
+    }
+
+    /// Whether the period starts after the business day `start_date`, by its opening balance.
+    fn opens_after_first_date(&self) -> bool {
+        self.opens_after(self.start_date) && (self.is_utc || !self.has_first_date())
+    }
+
+    /// Aligns the start of a morning period from a first page that ends before `end_date`.
+    fn align_first_page(&self) -> Alignment {
+        if self.opens_after_first_date() {
+            return Alignment::StartsInEvening;
+        }
+        let may_skip_first_date = self.may_start_after_closing()
+            && self.is_whole_days()
+            && is_weekday(self.start_date)
+            && !self.has_first_date();
+        match may_skip_first_date {
+            true => Alignment::ExcludesEitherEnd(self.end_date),
+            false => Alignment::AsWritten,
+        }
     }
 
     /// Whether the opening balance shows that the business day `date` precedes the statement.
@@ -87,27 +131,23 @@ impl<'a> Boundaries<'a> {
     /// Aligns a period from one morning to another, whose first or last date may be no day of it.
     fn align_morning_period(&self) -> Alignment {
         let &Self { start, end, start_date, end_date, is_utc, entries, row, .. } = self;
-        let duration = end.duration_since(start);
-        // A change of daylight saving time adds or removes an hour.
-        let is_whole_days =
-            duration < MAX_DAY_DURATION || (duration.as_mins() + 61) % (24 * 60) <= 121;
+        let (is_whole_days, has_first_date) = (self.is_whole_days(), self.has_first_date());
         let may_be_evening = is_utc && start.hour() >= FIRST_PACIFIC_HOUR;
-        let opens_earlier = find_date(self.opening, &["Dt/Dt"]).is_some_and(|it| it < start_date);
-        let has_first_date =
-            entries.has_date(start_date) || (opens_earlier && is_weekday(start_date));
-        let has_last_date = entries.last_local_date >= Some(end_date)
-            || (may_be_evening && entries.has_cycle_date(end_date));
-        let is_complete = entries.is_idle(row) || entries.reconcile_balances(row) == Some(true);
-        let next_date = SettlementDate(start_date.0 + 1);
-        let starts_on_sunday = !is_weekday(start_date) && is_weekday(next_date);
         // Unless it has the time of the period's end, a closing balance mostly has its business day.
         let closes_at_end = find_time(self.closing, "Dt/DtTm")
             .is_some_and(|time| time.duration_since(end).abs().as_secs() <= 1);
-        let skips_first_date = (has_last_date && (may_be_evening || closes_at_end))
+        let has_last_cycle_date = match closes_at_end {
+            true => entries.last_local_cycle_date >= Some(end_date),
+            false => entries.has_cycle_date(end_date),
+        };
+        let has_last_date =
+            entries.last_local_date >= Some(end_date) || (may_be_evening && has_last_cycle_date);
+        let is_complete = entries.is_idle(row) || entries.reconcile_balances(row) == Some(true);
+        let next_date = SettlementDate(start_date.0 + 1);
+        let starts_on_sunday = !is_weekday(start_date) && is_weekday(next_date);
+        let skips_first_date = (has_last_date && (self.may_start_after_closing() || closes_at_end))
             || (starts_on_sunday && is_complete);
-        if (self.opens_after(start_date) && (is_utc || !has_first_date))
-            || (is_whole_days && !has_first_date && skips_first_date)
-        {
+        if self.opens_after_first_date() || (is_whole_days && !has_first_date && skips_first_date) {
             return Alignment::StartsInEvening;
         }
         let is_one_day = next_date == end_date;
@@ -120,6 +160,9 @@ impl<'a> Boundaries<'a> {
         match (has_first_date, has_last_date) {
             _ if !is_whole_days => Alignment::AsWritten,
             (_, true) if closes_at_end && is_one_day => Alignment::Ambiguous(start_date),
+            (false, true) if is_utc && is_weekday(start_date) && !row.is_intermediate[0] => {
+                Alignment::Ambiguous(start_date)
+            }
             (_, true) => Alignment::AsWritten,
             (true, false) => earlier_end,
             _ if !is_complete => Alignment::AsWritten,
