@@ -1,5 +1,7 @@
 # Cost of the fixes after release 0.2.0
 
+The latest measurement is [at 0fe777d6](#at-0fe777d6). The first one follows.
+
 Commit 1e45bee (before) against 767555c (after), at 20,000 payments a second on one machine.
 A [second measurement](#second-measurement-663a94b3) covers the later fixes up to 663a94b3, which did not show the slow start.
 
@@ -65,7 +67,7 @@ Each began as soon as `cluster up` returned. None had a wrong verdict, or a refu
 ## Second measurement: 663a94b3
 
 Commit 1e45bee, measured again, against 663a94b3, by the same method on a new virtual machine of the same specification.
-No later commit was measured, and no fix alone.
+No fix was measured alone.
 
 - **The median p50 rose from 83 to 105 ms**, the p99 from 156 to 194 ms, and CPU per payment from 903 to 950 µs (5%).
   The mean of the `audit` stage rose from 23 to 46 ms.
@@ -125,3 +127,34 @@ The same method, on another machine with 32 cores. Every run gave all 800,000 ve
 | verdict p99, ms | 285.2, 140.0, 138.0 | 194.2, 197.6, 286.5 |
 | CPU per payment, µs | 916, 863, 866 | 930, 945, 963 |
 | vCPU wait, s | 28.8, 3.6, 4.0 | 3.5, 5.1, 11.3 |
+
+## At 0fe777d6
+
+The same [method](#method) with 5 runs of each commit, on another virtual machine with 32 AMD EPYC vCPUs. Every run gave all 800,000 verdicts.
+No verdict was wrong, and no payment was refused or timed out, in the warm-ups either. No fix was measured alone.
+
+| median (range) of 5 runs | 1e45bee | 0fe777d6 |
+| --- | --- | --- |
+| verdict p50, ms | 78.3 (76.9 to 86.9) | 105.7 (104.1 to 111.0) |
+| verdict p99, ms | 140.7 (117.0 to 237.4) | 212.2 (188.7 to 240.6) |
+| `audit` mean, ms | 20.8 (19.6 to 29.0) | 46.4 (44.5 to 51.4) |
+| CPU per payment, µs | 855 (840 to 941) | 945 (924 to 981) |
+| verdict p99 of the warm-up, ms | 109.6 (104.9 to 1,331.2) | 170.2 (159.0 to 173.1) |
+
+- **The p50 rose by 27 ms (35%)**, and the mean of the `audit` stage by 26 ms. The ranges of the two commits do not overlap.
+- CPU per payment rose in every pair, and its median by 10%. The ranges overlap.
+- The p99 rose in four pairs and fell in the first, where 1e45bee had the most vCPU wait. Its median lies inside the range
+  of 1e45bee, so these runs alone do not establish that difference.
+
+| pair | commit | p50, ms | p99, ms | maximum, ms | listed p99, ms | `audit` mean, ms | CPU per payment, µs | warm-up p99, ms | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1e45bee | 86.9 | 237.4 | 360 | 312 | 29.0 | 941 | 1,331.2 | 17.1 |
+| 1 | 0fe777d6 | 106.3 | 201.9 | 301 | 206 | 46.6 | 945 | 170.2 | 2.4 |
+| 2 | 1e45bee | 79.1 | 125.3 | 168 | 180 | 20.8 | 864 | 109.6 | 3.3 |
+| 2 | 0fe777d6 | 105.7 | 223.7 | 338 | 228 | 46.2 | 948 | 173.1 | 2.3 |
+| 3 | 1e45bee | 78.2 | 140.7 | 290 | 189 | 20.8 | 852 | 107.8 | 1.2 |
+| 3 | 0fe777d6 | 104.1 | 188.7 | 264 | 189 | 44.5 | 924 | 159.0 | 0.9 |
+| 4 | 1e45bee | 76.9 | 117.0 | 167 | 173 | 19.6 | 840 | 104.9 | 0.6 |
+| 4 | 0fe777d6 | 111.0 | 240.6 | 395 | 249 | 51.4 | 981 | 171.4 | 3.6 |
+| 5 | 1e45bee | 78.3 | 142.3 | 234 | 193 | 20.5 | 855 | 114.3 | 0.9 |
+| 5 | 0fe777d6 | 105.5 | 212.2 | 430 | 217 | 46.4 | 945 | 164.4 | 1.1 |
