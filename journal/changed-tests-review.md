@@ -78,3 +78,24 @@ The other changes only removed `should_panic`, shared a helper, or followed a ne
 Commit 6f36337c **restores** the first three rows as they describe. By the same reading, it only adds checks and cases.
 
 Commit 4f28952e restores the check of `few-holders` by doubling its wait. That scenario was not run since.
+
+## Changes after 6dbb0369
+
+A model that wrote none of them read every change of an existing test, helper, simulator check or `.ci/run` up to 1d043bc7. It ran none of those tests.
+
+| change | as strict? | reason |
+| --- | --- | --- |
+| "plots fill under load, and totals equal the listing" | Yes | Both plots must still rise, and every total is exact. The load repeats only while the gateway's own series has fewer than two different medians, and a series that stays so fails at the timeout. |
+| `assertIdlePlot` | Stricter | A removed element had the height 0, and so could pass. |
+| `upgraded_cluster_keeps_and_extends_its_history` | Stricter in its count, **narrower** in timing | Rows of totals no longer count toward `moved_transactions`, and the repairs must finish without the refresh. The refresh can no longer overlap a repair, so the test never has it move a payment that lacks a holder. |
+| the bound of lost witness logs in random runs (2afaf27b) | Yes within the promise, **narrower** beyond it | No check or random draw changed, and `bound_log_loss` computes the same value. A log survives only a crash that would exceed `n - 2f - 1` for an undecided transaction. Random runs no longer check any invariant beyond that bound, not even those that do not depend on it. |
+| seed 120449, an expected failure | Yes | It passes because its faults changed, not a node. Its old run had 4 faulty nodes where the bound is 2, so the test was wrong. Two scripted tests show that the check still fails one fault beyond the bound, and that no other log is spared. |
+| a model tester's promise check: the leaver after a write-off | Yes | If all its stranded rows are written off, it must now retire, as docs/resharing.md states. The reviewer found that this dropped its log from the search for panics, which was restored. |
+| `RUST_TEST_THREADS` in `.ci/run` | Yes | The same tests run with the same limits. Fewer run at once, so CI has less incidental contention, which no test asserts. |
+| `check_python` in `.ci/run` | Stricter | It also runs the tests of the examples. |
+| `bench`, which several tests run | Yes for its results | It retries only the reads before the load, so those tests now tolerate a stall at that point. The workload and the check of verdicts are unchanged. |
+| `person_with_a_generic_family_name_matches_without_the_middle_name` | Stricter | The same assertion must now hold. |
+| `read_dated_statement`, `startFirmPage`, `assert_repaired`, `write_off`, `erase_shares` | Yes | They were split or shared, or gained a message. |
+| the API tests' backend, the planner's test fixture, the simulator's output | Yes | They follow new fields with neutral values, or print the number of omitted violations. |
+
+The other changes only add tests or imports, or remove an outdated comment.

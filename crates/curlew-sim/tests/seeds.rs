@@ -138,3 +138,17 @@ fn seeds_with_pruning_keep_every_invariant() {
 fn position_with_an_honest_vote_is_not_refused() {
     assert_eq!(run_replicated_seed(120449).violations, []);
 }
+
+/// One auditor corrupts its rows and 3 ledger nodes lie. The first checkpoint takes 8 attempts.
+#[test]
+#[should_panic(expected = "TimelyExposure")]
+fn known_issue_breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
+    assert_eq!(run_seed(9640, None).violations, []);
+}
+
+/// Three ledger nodes lie, and blocks are pruned after 1 s.
+#[test]
+#[should_panic(expected = "is not ready")]
+fn known_issue_replica_becomes_ready_with_lying_ledger_nodes_and_pruning() {
+    assert_eq!(curlew_sim::run_pruned_seed(151_411).violations, []);
+}
