@@ -77,7 +77,7 @@ The other changes only removed `should_panic`, shared a helper, or followed a ne
 
 Commit 6f36337c **restores** the first three rows as they describe. By the same reading, it only adds checks and cases.
 
-Commit 4f28952e restores the check of `few-holders` by doubling its wait. That scenario was not run since.
+Commit 4f28952e restores the check of `few-holders` by doubling its wait. That scenario passes at 1d043bc7.
 
 ## Changes after 6dbb0369
 

@@ -1,15 +1,17 @@
-# Checks of commit 4f28952e
+# Checks of commit 1d043bc7
 
-They ran at the same time on one machine, with a test build, at load averages of up to 234.
+They ran on one machine with 32 cores, with release builds, partly at the same time.
 
 | check | result |
 | --- | --- |
-| the testers' scripts, with [their changed set-ups](tester-scripts.md) | 92 of 94 runs passed. Both runs with partitions at 20,000 payments a second failed; the overload leaves that undecided. |
-| a model tester's check of recorded requests against the promises | Both its standard and its large mode exited with 1. Three of its six scenarios passed. In two, processes exited unexpectedly, probably because the kernel was killing processes for lack of memory. In `repairs`, the operations timed out after 150 s, which is unexplained. None showed a lost payment or a wrong verdict. |
-| 500 seeds in each mode of the simulator | 120449 with `--replicas` fails `ConsistentVotes`: refused positions have an honest vote, [beyond the fault bounds](bug-seed-beyond-witness-bound.md). 120252 with `--pruning` fails `JustifiedBlame`: rows with 5 holders moved as unverified, [after a short partition](bug-short-partition-marks-rows.md). |
+| the testers' scripts, with [their changed set-ups](tester-scripts.md) | All 94 runs passed. In the two with partitions at 20,000 payments a second, the slowest verdicts took 11.0 s and 2.5 s. |
+| a model tester's check of recorded requests against the promises, run again by a model developer | Its 6 scenarios with 10 firms, its 3 scripts and its run with 60 auditors had no violation: 105,835 recorded payments, 180,424 requests and 179 faults. |
+| the fault test `few-holders` | It passed. |
+| the simulator's seeds 0 to 10,012 | 2 fail with a late breach: [7187](bug-late-breach-with-corruption-and-withholder.md) and [9640](bug-late-breach-with-corrupted-rows.md). |
+| its seeds 150,000 to 151,999, in each of the three modes | 2 of 6,000 fail. 151920 has a late breach with a withholder and corruption, like 7187. 151411 with `--pruning` has [a replica that is not ready](bug-replica-not-ready-with-pruning.md). |
+| `curlew demo` on 2 cores without root | It passed. The build and the tests were not run that way. |
 
-The promise check decides nothing about privacy, liars, input files, write-offs, retention, clocks, upgrades or the web page.
+The promise check decides nothing about privacy, liars, input files, retention, clocks, upgrades or the web page.
 
-A model tester of the last screening fix found that a plain list's `Abdul Karim Al Plover` misses `Al Plover, Abdul`, and `Ivo Karl West` misses `Ivo West`.
-That is [fixed](bug-person-with-ambiguous-name-part.md).
-Its lead about the re-audit of an exempted name of 11 capitals is [confirmed](bug-exemption-in-reaudit.md).
+Two checks failed at 0fe777d6. The promise check expected a leaver to stay after the write-off of its rows; [that expectation was replaced](changed-tests-review.md).
+In `repro_undecided_motions.py --case approval_limit`, one motion stayed undecided at a load average of 100, probably because a command reached its timeout of 2 s before it had sent its approval.

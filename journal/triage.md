@@ -17,7 +17,7 @@ named stale views (a), retries (b), waits (c), motions (d), bounds (e) and panic
 | D2 | A re-audit certificate of a small network had too few signers. | fixed | [failing job seeds](bug-failing-job-seeds.md) |
 | D3, M8, A6 | A served verdict became `unknown`, and then written off. | fixed | [served verdict not final](bug-served-verdict-not-final.md) |
 | D3 | Replicas list it as `unknown` while no node with its votes is reachable. | **open** | Known issue. |
-| D4, M5, A23 | Successive partitions at 20,000 payments a second delayed verdicts by 38 s. | **open** | One cause is fixed ([tcp backoff after partition](bug-tcp-backoff-after-partition.md)). At 76d13e9, with 1,000 a second on 8 shared cores, the slowest verdict took 8.0 s, and 4.2 s in a rotation of 8 partitions. Two runs at 20,000 decide nothing: the busy machine gave at most 2,510 verdicts a second before any partition. |
+| D4, M5, A23 | Successive partitions at 20,000 payments a second delayed verdicts by 38 s. | **open** | One cause is fixed ([tcp backoff after partition](bug-tcp-backoff-after-partition.md)). At 76d13e9, with 1,000 a second on 8 shared cores, the slowest verdict took 8.0 s, and 4.2 s in a rotation of 8 partitions. At 1d043bc7 and 20,000 a second, it took 11.0 s and 2.5 s. |
 | D5 | Lost totals stopped every day close. | fixed | [lost totals](bug-lost-totals.md) |
 | D6 | A partition led to the write-off of an intact payment. | fixed | [partition write off](bug-partition-write-off.md) |
 | D7, A17 | An advice was accepted twice after both advice logs were reverted. | fixed | [reverted advice log](bug-reverted-advice-log.md), which lists its limits. |

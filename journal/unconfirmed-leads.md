@@ -6,7 +6,7 @@ Model testers and the authors of the fixes left these. None has been shown twice
 | --- | --- | --- |
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
-| ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
+| ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not seen in two runs at 1d043bc7 |
 | jobs | With 4 of 7 auditors down, censuses are slow. | one run |
 | jobs | A daily verdict took over 75 s when a declared loss overlapped outages of 3 firms, and 64 s when 10 rows moved only after a partitioned firm had returned. | one run each, at a load average above 150 |
 | replicas | Not all processes were ready 50 s after a change from 1 to 3. | 1 of 2 runs, without logs; perhaps a port conflict |
