@@ -5,49 +5,30 @@
 //! and waits for its earlier batches to be decided, so the index is complete before it admits a
 //! payment.
 
-mod acceptance_relay;
+mod admission;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
-mod catch_up;
-mod certificates;
-mod deal_frame;
-pub(crate) mod dealer;
 mod error;
-pub(crate) mod jobs;
 mod keys;
+mod ledger;
 mod ledger_events;
-mod own_batch;
-mod payments;
-mod peer_votes;
-mod pipeline;
-mod placeholders;
-mod previous_closing;
-pub mod recovery;
+mod reads;
 mod replicas;
 mod requests;
-mod sessions;
-mod statements;
-mod statistics;
-mod substitutes;
+mod submission;
 mod tags;
-mod totals;
-mod unrecorded_verdicts;
-mod verdict_queries;
-mod vote_recovery;
-mod votes;
-mod window;
+mod verdict_durability;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
+use curlew_follower::LoadedPolicy;
 use curlew_follower::stages::Stage;
-use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy, VoteRelay};
-use curlew_indexer::activity::Activity;
+use curlew_indexer::SessionId;
 use curlew_indexer::index::Index;
-use curlew_indexer::{IndexWriter, SessionId};
 use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
@@ -55,31 +36,34 @@ use curlew_messages::relay::TunnelEvent;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 
-pub use self::certificates::{AssemblyError, CertificateAssembler};
+pub use self::admission::payments::Rejection;
 pub use self::error::GatewayError;
-use self::jobs::Output;
-pub use self::jobs::{CommitJob, DealJob, Job, JobOutput};
-use self::keys::GroupKeys;
 pub use self::keys::{
     MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce, parse_session_nonce,
 };
-use self::own_batch::OwnBatch;
-use self::payments::Payments;
-pub use self::payments::{Attempt, Rejection};
-pub use self::pipeline::MAX_PENDING_COUNT;
-pub use self::previous_closing::matches_previous_closing;
+use self::ledger::LedgerView;
+use self::ledger::catch_up::CatchUp;
+use self::ledger::sessions::Session;
+pub use self::reads::certificates::{AssemblyError, CertificateAssembler};
+pub use self::reads::lookup::Attempt;
+pub use self::reads::previous_closing::matches_previous_closing;
+pub use self::reads::recovery;
+pub use self::reads::statistics::GatewayStatistics;
+pub use self::reads::totals::TotalsError;
+use self::reads::totals::TotalsFetcher;
 use self::replicas::Replicas;
 pub use self::replicas::{
     AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,
     SealedTransaction,
 };
 pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
-use self::sessions::{Ownership, Session};
-pub use self::statistics::GatewayStatistics;
+use self::submission::Submissions;
+use self::submission::jobs::Output;
+pub use self::submission::jobs::{CommitJob, DealJob, Job, JobOutput};
+use self::submission::own_batch::OwnBatch;
+pub use self::submission::pipeline::MAX_PENDING_COUNT;
 pub use self::tags::{TaggedPayment, derive_id_tag};
-pub use self::totals::TotalsError;
-use self::totals::TotalsFetcher;
-use self::votes::VoteQueue;
+use self::verdict_durability::VerdictDurability;
 
 /// How often retransmissions and the follower's timers are checked.
 const TICK_INTERVAL_MS: u64 = 100;
@@ -89,38 +73,17 @@ const PUBLICATION_INTERVAL_MS: u64 = 8;
 
 /// The state machine.
 pub struct Gateway {
-    network: Arc<Network>,
-    member: MemberId,
     keys: MemberKeys,
-    /// Loaded when the session opens.
-    group_keys: Arc<GroupKeys>,
-    nonce: Tag,
-    session: Session,
-    ownership: Ownership,
+    ledger: LedgerView,
+    catch_up: CatchUp,
+    submissions: Submissions,
+    durability: VerdictDurability,
     replicas: Replicas,
-    verdict_queries: verdict_queries::VerdictQueries,
-    acceptance_relay: acceptance_relay::AcceptanceRelay,
-    peer_votes: peer_votes::PeerVotes,
-    vote_relay: VoteRelay,
-    stored_votes: curlew_indexer::StoredVotes,
-    follower: Follower,
-    catch_up: catch_up::CatchUp,
-    index_writer: IndexWriter,
-    activity: Activity,
-    vote_queue: VoteQueue,
     totals: TotalsFetcher,
-    suspended: Vec<AuditorId>,
     connected_auditors: BTreeSet<AuditorId>,
-    /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
-    late_auditors: BTreeSet<AuditorId>,
-    payments: Payments,
-    /// The unsettled batches of this process, by first position.
-    own_batches: BTreeMap<u64, OwnBatch>,
     last_request_id: RequestId,
     client_outputs: Vec<ClientOutput>,
-    publication_due_ms: u64,
     tick_due_ms: u64,
-    jobs: Vec<Job>,
     outbox: Outbox,
 }
 
@@ -135,46 +98,24 @@ impl Gateway {
         index: Index,
         nonce: Tag,
     ) -> Result<Self, GatewayError> {
-        let payments = Payments { calendar: index.get_calendar()?, ..Payments::default() };
-        let index_writer = IndexWriter::open(index)?;
         let mut outbox = Outbox::default();
-        let totals = TotalsFetcher::open(member, index_writer.index())?;
-        // The block of the cursor is fetched again, to check the index against it.
-        let next_height = index_writer.cursor.height.max(FIRST_HEIGHT);
         let node_index = usize::from(member.0) + usize::from(replicas.own.0);
-        let mut follower = Follower::new(network.clone(), node_index, next_height);
-        follower.set_records_member(Some(member), &mut outbox);
         let rotation_count = count_rotations(&network, member, keys.current.public_key());
+        let nonce = create_session_nonce(rotation_count, replicas.count, nonce);
+        let ledger = LedgerView::open(network, member, nonce, node_index, index, &mut outbox)?;
+        let index = ledger.index_writer.index();
         Ok(Self {
-            network,
-            member,
-            nonce: create_session_nonce(rotation_count, replicas.count, nonce),
             keys,
-            group_keys: Arc::default(),
-            session: Session::Opening,
-            ownership: Ownership::default(),
+            catch_up: CatchUp::new(&ledger.index_writer, node_index)?,
+            submissions: Submissions::default(),
+            durability: VerdictDurability::load(index)?,
             replicas: Replicas::new(replicas, node_index),
-            verdict_queries: Default::default(),
-            acceptance_relay: acceptance_relay::AcceptanceRelay::load(index_writer.index())?,
-            peer_votes: Default::default(),
-            vote_relay: VoteRelay::default(),
-            stored_votes: curlew_indexer::StoredVotes::load(index_writer.index())?,
-            follower,
-            catch_up: catch_up::CatchUp::new(&index_writer, node_index)?,
-            index_writer,
-            activity: Activity::default(),
-            vote_queue: VoteQueue::default(),
-            totals,
-            suspended: Vec::new(),
+            totals: TotalsFetcher::open(member, index)?,
+            ledger,
             connected_auditors: BTreeSet::new(),
-            late_auditors: BTreeSet::new(),
-            payments,
-            own_batches: BTreeMap::new(),
             last_request_id: RequestId::default(),
             client_outputs: Vec::new(),
-            publication_due_ms: 0,
             tick_due_ms: 0,
-            jobs: Vec::new(),
             outbox,
         })
     }
@@ -190,39 +131,39 @@ impl Gateway {
 
     /// Returns the policy in force, or why the process admits no payment in its own shards.
     fn check_admission(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
-        self.follower.check_progress(now_ms)?;
-        if !self.follower.is_synchronized(now_ms) {
+        self.ledger.follower.check_progress(now_ms)?;
+        if !self.ledger.follower.is_synchronized(now_ms) {
             return Err("the gateway is not synchronized with the ledger");
         }
         if !self.has_complete_index() {
             return Err("the gateway is resolving the payments of its previous run");
         }
-        self.follower.policy().ok_or(curlew_api::NO_POLICY_REASON)
+        self.ledger.follower.policy().ok_or(curlew_api::NO_POLICY_REASON)
     }
 
     /// The network at the latest roster that the gateway knows of.
     pub fn network(&self) -> &Arc<Network> {
-        &self.network
+        &self.ledger.network
     }
 
     /// Returns the policy of the last block processed, also while the gateway is not ready.
     pub fn get_loaded_policy(&self) -> Option<&LoadedPolicy> {
-        self.follower.policy()
+        self.ledger.follower.policy()
     }
 
     /// The height of the last block processed.
     pub fn height(&self) -> u64 {
-        self.index_writer.cursor.height
+        self.ledger.index_writer.cursor.height
     }
 
     /// The first position after the last block processed.
     pub fn next_position(&self) -> u64 {
-        self.index_writer.cursor.next_position
+        self.ledger.index_writer.cursor.next_position
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
     pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
-        self.index_writer.find_open_positions(positions)
+        self.ledger.index_writer.find_open_positions(positions)
     }
 
     /// Returns the highest ordered position that is neither accepted nor refused, or before which a
@@ -234,12 +175,12 @@ impl Gateway {
             }
             _ => None,
         };
-        unverified.or_else(|| self.index_writer.get_last_undecided_position())
+        unverified.or_else(|| self.ledger.index_writer.get_last_undecided_position())
     }
 
     /// The verified beacon key.
     pub fn beacon_key(&self) -> Option<&BeaconKeyCertificate> {
-        self.follower.beacon_key().map(|(certificate, _)| certificate)
+        self.ledger.follower.beacon_key().map(|(certificate, _)| certificate)
     }
 
     /// Handles the start or the end of a connection.
@@ -248,7 +189,7 @@ impl Gateway {
             NodeId::Ledger(firm) => {
                 self.replicas.handle_ledger_connection(firm, is_connected);
                 self.handle_catch_up_connection(firm, is_connected);
-                self.follower.handle_connection(firm, is_connected, &mut self.outbox)
+                self.ledger.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
                 self.totals.send_request(auditor, &mut self.outbox);
@@ -257,7 +198,9 @@ impl Gateway {
             }
             NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
             _ => {
-                if let Some((_, replica)) = peer.as_replica().filter(|it| it.0 == self.member) {
+                if let Some((_, replica)) =
+                    peer.as_replica().filter(|it| it.0 == self.ledger.member)
+                {
                     self.handle_replica_connection(replica, is_connected);
                 }
             }
@@ -272,7 +215,10 @@ impl Gateway {
     }
 
     fn resend_deals(&mut self, auditor: AuditorId) {
-        self.own_batches.values().for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
+        self.submissions
+            .own_batches
+            .values()
+            .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
     }
 
     /// Handles a message from an authenticated peer. An unexpected one is dropped.
@@ -282,7 +228,7 @@ impl Gateway {
         sender: NodeId,
         message: Message<'_>,
     ) -> Result<(), GatewayError> {
-        self.activity.advance_time(now_ms);
+        self.ledger.activity.advance_time(now_ms);
         match (sender, message) {
             (NodeId::Ledger(firm), Message::LateSeats(batch, seats)) => {
                 self.handle_late_seats(now_ms, firm, batch, seats);
@@ -303,11 +249,11 @@ impl Gateway {
                 self.handle_entries(height, entries)?;
             }
             (NodeId::Ledger(firm), message) => {
-                self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
+                self.ledger.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms)?;
             }
             (NodeId::Auditor(auditor), Message::Totals(date, shares)) => {
-                self.totals.handle_reply(&self.network, auditor, date, &shares);
+                self.totals.handle_reply(&self.ledger.network, auditor, date, &shares);
             }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.queue_votes(now_ms, auditor, votes);
@@ -324,16 +270,22 @@ impl Gateway {
     pub fn handle_job_output(&mut self, now_ms: u64, JobOutput(output): JobOutput) {
         match output {
             Output::Committed(output) => {
-                let now = self.follower.get_now(now_ms);
-                if let Some(output) = self.payments.pipeline.handle_committed(now, output) {
-                    self.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
+                let now = self.ledger.follower.get_now(now_ms);
+                if let Some(output) =
+                    self.submissions.payments.pipeline.handle_committed(now, output)
+                {
+                    self.ledger.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
                 }
             }
             Output::Dealt(dealt) => {
-                if let Some(batch) = self.own_batches.get_mut(&dealt.batch) {
+                if let Some(batch) = self.submissions.own_batches.get_mut(&dealt.batch) {
                     let (count, duration_ms) =
                         (batch.records.len(), now_ms - batch.ordered_at.time_ms);
-                    self.payments.pipeline.stage_times.record(Stage::Proof, count, duration_ms);
+                    self.submissions.payments.pipeline.stage_times.record(
+                        Stage::Proof,
+                        count,
+                        duration_ms,
+                    );
                     batch.dealt_ms = now_ms;
                     let first_position = dealt.batch;
                     batch.send_deals(dealt, &mut self.outbox);
@@ -346,21 +298,21 @@ impl Gateway {
     /// Starts what is due and writes the index. Call it after each round of input, before
     /// [`Self::poll_client_outputs`], and at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        self.activity.advance_time(now_ms);
-        self.follower.handle_block_timeout(now_ms, &mut self.outbox);
+        self.ledger.activity.advance_time(now_ms);
+        self.ledger.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms)?;
-        let now = self.follower.get_now(now_ms);
+        let now = self.ledger.follower.get_now(now_ms);
         self.advance_verdict_queries(now_ms)?;
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
             self.advance_unrecorded_verdicts(now)?;
-            if !self.follower.is_synchronized(now_ms) {
-                self.activity.suspend_measurement();
+            if !self.ledger.follower.is_synchronized(now_ms) {
+                self.ledger.activity.suspend_measurement();
             }
-            self.follower.handle_timeout(now_ms, &mut self.outbox);
-            self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
-            for entry in self.payments.pipeline.poll_resubmissions(now) {
-                self.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
+            self.ledger.follower.handle_timeout(now_ms, &mut self.outbox);
+            self.totals.send_requests(now_ms, &self.ledger.network, &mut self.outbox);
+            for entry in self.submissions.payments.pipeline.poll_resubmissions(now) {
+                self.ledger.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
             }
             self.advance_acceptance_relay(now_ms)?;
             self.handle_catch_up_tick(now_ms)?;
@@ -368,16 +320,22 @@ impl Gateway {
             self.send_claim(now_ms);
         }
         self.advance_replicas(now_ms)?;
-        match (self.session, self.follower.policy()) {
+        match (self.ledger.session, self.ledger.follower.policy()) {
             (Session::Opening, _) => self.send_claim(now_ms),
             (Session::Open(number), Some(policy)) => {
-                let session = SessionId { number, nonce: self.nonce };
-                let pipeline = &mut self.payments.pipeline;
-                pipeline.apply_roster(&self.network);
+                let session = SessionId { number, nonce: self.ledger.nonce };
+                let pipeline = &mut self.submissions.payments.pipeline;
+                pipeline.apply_roster(&self.ledger.network);
                 let jobs = std::iter::from_fn(|| {
-                    pipeline.poll_commit_job(now, self.member, session, policy, &self.group_keys)
+                    pipeline.poll_commit_job(
+                        now,
+                        self.ledger.member,
+                        session,
+                        policy,
+                        &self.submissions.group_keys,
+                    )
                 });
-                self.jobs.extend(jobs.map(Job::Commit));
+                self.submissions.jobs.extend(jobs.map(Job::Commit));
             }
             _ => {}
         }
@@ -390,9 +348,12 @@ impl Gateway {
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
-        let submission_ms = self.payments.pipeline.get_due_time(self.follower.get_block_time());
-        let publication_ms = (!self.payments.updates.is_empty()).then_some(self.publication_due_ms);
-        let (block_ms, vote_ms) = (self.follower.poll_block_timeout(), self.get_vote_due_time());
+        let submission_ms =
+            self.submissions.payments.pipeline.get_due_time(self.ledger.follower.get_block_time());
+        let publication_ms = (!self.submissions.payments.updates.is_empty())
+            .then_some(self.submissions.publication_due_ms);
+        let (block_ms, vote_ms) =
+            (self.ledger.follower.poll_block_timeout(), self.get_vote_due_time());
         let due_times = [submission_ms, publication_ms, block_ms, vote_ms];
         due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
     }
@@ -404,11 +365,12 @@ impl Gateway {
 
     /// Removes and returns the jobs to run.
     pub fn poll_jobs(&mut self) -> Vec<Job> {
-        std::mem::take(&mut self.jobs)
+        std::mem::take(&mut self.submissions.jobs)
     }
 
     fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {
-        let (first_position, batch) = self.own_batches.range(..=position).next_back()?;
+        let (first_position, batch) =
+            self.submissions.own_batches.range(..=position).next_back()?;
         let index = usize::try_from(position - first_position).ok()?;
         (index < batch.records.len()).then_some((batch, index))
     }

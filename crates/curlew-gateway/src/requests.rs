@@ -6,8 +6,8 @@ use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
-use crate::payments::FOREIGN_SHARD_REASON;
-use crate::recovery::UNRECORDED_VERDICT_REASON;
+use crate::reads::lookup::FOREIGN_SHARD_REASON;
+use crate::reads::recovery::UNRECORDED_VERDICT_REASON;
 use crate::{Gateway, GatewayError, Presentation, Rejection, SealedTransaction, TaggedPayment};
 
 /// Identifies a request within one process.

@@ -9,8 +9,8 @@ use curlew_proof::BlockChallenge;
 use curlew_proof::byzantine::prove_forged_passes;
 
 use crate::DealJob;
-use crate::dealer::group_seats_by_holder;
-use crate::jobs::Dealt;
+use crate::submission::dealer::group_seats_by_holder;
+use crate::submission::jobs::Dealt;
 
 /// Replaces [`DealJob::run`].
 pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {

@@ -10,7 +10,7 @@ use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
 use curlew_proof::{BlockChallenge, CompiledPolicy};
 
 use super::collusion::deal_forgeries;
-use crate::jobs::{Committed, Dealt, Output};
+use crate::submission::jobs::{Committed, Dealt, Output};
 use crate::{CommitJob, DealJob, Job, JobOutput};
 
 /// Runs the jobs of a [`Gateway`](crate::Gateway). It can be shared between threads.

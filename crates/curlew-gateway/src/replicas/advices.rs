@@ -312,7 +312,7 @@ impl Gateway {
         self.replicas.grants.start_queued(position);
         let result = match status {
             GrantStatus::Abandoned | GrantStatus::Cancelled => Err(Denial::Deferred),
-            _ if self.ownership.has_outdated_count
+            _ if self.ledger.ownership.has_outdated_count
                 && matches!(presentation, Presentation::First | Presentation::Unconfirmed) =>
             {
                 Ok(Reply::Advice(AdviceResult { presentation: Presentation::Unknown, ..result }))

@@ -153,7 +153,7 @@ impl Gateway {
     /// Returns the idempotency tag of a request that has none. An aborted round can leave marks, which the
     /// request's next round must not take for those of another request.
     fn derive_request_tag(&self, RequestId(number): RequestId) -> Tag {
-        let input = codec::encode(&(self.nonce, number));
+        let input = codec::encode(&(self.ledger.nonce, number));
         Tag::from_secret(&self.keys.first.derive_secret("gateway/request-tag", &input))
     }
 
@@ -324,7 +324,9 @@ impl Gateway {
                 Ok(Response::FoundCertificate(replies.into_iter().find_map(|reply| {
                     let Reply::Evidence(Some(evidence)) = reply else { return None };
                     let evidence = Evidence::clone(evidence);
-                    evidence.assemble(&self.network, self.beacon_key()?, position).map(Box::new)
+                    evidence
+                        .assemble(&self.ledger.network, self.beacon_key()?, position)
+                        .map(Box::new)
                 })))
             }
             Request::FindAdvice(_) => {

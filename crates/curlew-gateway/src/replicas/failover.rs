@@ -10,7 +10,7 @@ use curlew_messages::shards::{ReplicaId, SessionTable, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaConfig;
-use crate::peer_votes::VoteStatus;
+use crate::verdict_durability::peer_votes::VoteStatus;
 
 /// A replica has failed after this many ticks without progress. Ticks are counted, not elapsed time,
 /// so a process that was itself paused blames no other.

@@ -145,7 +145,7 @@ impl Gateway {
         let (mut batch, mut updates) = (None, Vec::new());
         for (position, id_tag) in BTreeMap::from_iter(accepted.iter().map(|it| (*it.1, *it.0))) {
             batch = match batch.filter(|it: &BatchRecord| it.positions().contains(&position)) {
-                None => self.index_writer.index().get_batch(position)?,
+                None => self.ledger.index_writer.index().get_batch(position)?,
                 batch => batch,
             };
             let Some(state) = batch.as_ref().map(|it| it.get_state(position)) else { break };

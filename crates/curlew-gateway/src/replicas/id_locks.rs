@@ -194,8 +194,9 @@ impl Gateway {
     /// Sends this process's locks again and relays all that it holds, since `replica` may have lost or abandoned them.
     pub(super) fn renew_locks(&mut self, replica: ReplicaId) {
         let OwnLocks { open, admitted } = &self.replicas.own_locks;
-        let messages = (open.iter().chain(admitted))
-            .map(|(request, tags)| ReplicaMessage::Lock((self.nonce.0, request.0), tags.clone()));
+        let messages = (open.iter().chain(admitted)).map(|(request, tags)| {
+            ReplicaMessage::Lock((self.ledger.nonce.0, request.0), tags.clone())
+        });
         let relayed = self.replicas.id_locks.iter_relayed_locks().map(ReplicaMessage::RelayLock);
         for message in Vec::from_iter(messages.chain(relayed)) {
             self.send_to_replica(replica, message);
@@ -208,7 +209,7 @@ impl Gateway {
         create_message: impl Fn(LockId) -> ReplicaMessage,
     ) {
         for replica in ReplicaId::list(self.replicas.config.count) {
-            self.send_to_replica(replica, create_message((self.nonce.0, request.0)));
+            self.send_to_replica(replica, create_message((self.ledger.nonce.0, request.0)));
         }
     }
 }

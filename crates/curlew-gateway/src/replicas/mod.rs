@@ -169,7 +169,7 @@ impl Gateway {
             ReplicaMessage::Unlock(id) => replicas.id_locks.remove_lock(id),
             ReplicaMessage::AbandonLock(id) => replicas.id_locks.abandon_lock(id),
             // A peer's copy of this process's own lock may be outdated.
-            ReplicaMessage::RelayLock(lock) if lock.id.0 == self.nonce.0 => {}
+            ReplicaMessage::RelayLock(lock) if lock.id.0 == self.ledger.nonce.0 => {}
             ReplicaMessage::RelayLock(lock) => replicas.id_locks.add_relayed_lock(now_ms, lock),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
@@ -209,7 +209,7 @@ impl Gateway {
 
     /// Whether enough ledger nodes are connected for a drain to finish.
     pub fn has_ledger_quorum(&self) -> bool {
-        self.replicas.record_fetcher.connected_firms.len() >= self.network.firm_quorum()
+        self.replicas.record_fetcher.connected_firms.len() >= self.ledger.network.firm_quorum()
     }
 
     /// Fails if clients should use the member's other processes. Without a quorum of ledger nodes this one
@@ -229,8 +229,8 @@ impl Gateway {
     pub fn is_drained(&self) -> bool {
         let Replicas { coordinator, forwarded, .. } = &self.replicas;
         self.pending_count() + coordinator.item_count + forwarded.count_pending() == 0
-            && self.payments.unreported_acceptances.is_empty()
-            && self.payments.updates.is_empty()
+            && self.submissions.payments.unreported_acceptances.is_empty()
+            && self.submissions.payments.updates.is_empty()
             && (self.get_owned_shards().is_empty() || !self.has_successor())
     }
 
@@ -265,14 +265,14 @@ impl Gateway {
     }
 
     pub(crate) fn plan_takeover(&self, now_ms: u64) -> Takeover {
-        let sessions = &self.index_writer.cursor.sessions;
+        let sessions = &self.ledger.index_writer.cursor.sessions;
         self.replicas.failover.plan_takeover(now_ms, self.get_availability(now_ms), sessions)
     }
 
     /// Requests the missing records of the blocks below `end_height`. Ledger nodes announce a block
     /// before they serve its entries, so the latest block waits for the next one or for a whole tick.
     pub(crate) fn request_records(&mut self, now_ms: u64, end_height: u64) {
-        let batches = &self.index_writer.cursor.unindexed_batches;
+        let batches = &self.ledger.index_writer.cursor.unindexed_batches;
         self.replicas.record_fetcher.send_requests(now_ms, batches, end_height, &mut self.outbox);
     }
 
@@ -297,7 +297,7 @@ impl Gateway {
         let previous_height = std::mem::replace(&mut self.replicas.tick_height, height);
         self.request_records(now_ms, previous_height + 1);
         if self.is_claiming_without_peer() {
-            StallProbe::send_requests(&self.network, &mut self.outbox);
+            StallProbe::send_requests(&self.ledger.network, &mut self.outbox);
         }
         let connectivity = self.check_connectivity(now_ms);
         if std::mem::replace(&mut self.replicas.connectivity, connectivity).is_ok()
@@ -308,7 +308,7 @@ impl Gateway {
             let id_tags = self.replicas.forwarded.list_id_tags();
             self.client_outputs.push(ClientOutput::Interrupted(id_tags));
         }
-        self.replicas.id_locks.handle_tick(now_ms, self.ownership.claim_start_ms.is_some());
+        self.replicas.id_locks.handle_tick(now_ms, self.ledger.ownership.claim_start_ms.is_some());
         self.unlock_decided_arrays();
         self.resume_unassigned_payments();
         self.retry_requests(now_ms);
@@ -317,13 +317,18 @@ impl Gateway {
 
     /// Advances the read barrier, and handles the messages that this process has sent to itself.
     pub(crate) fn advance_replicas(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let released = self.payments.pipeline.take_released_payments();
+        let released = self.submissions.payments.pipeline.take_released_payments();
         if !released.is_empty() {
             self.notify_coordinators(released.into_iter().map(|it| (it, Progress::Returned)));
         }
         loop {
             let height = self.height();
-            if self.replicas.barrier.advance(now_ms, height, &mut self.follower, &mut self.outbox) {
+            if self.replicas.barrier.advance(
+                now_ms,
+                height,
+                &mut self.ledger.follower,
+                &mut self.outbox,
+            ) {
                 self.retry_requests(now_ms);
             }
             let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };
@@ -344,7 +349,7 @@ impl Gateway {
         if replica == self.replicas.config.own {
             return self.replicas.loopback.push_back(message);
         }
-        let recipient = NodeId::from_replica(self.member, replica);
+        let recipient = NodeId::from_replica(self.ledger.member, replica);
         self.outbox.send_frame(recipient, codec::encode(&message).into());
     }
 
@@ -357,7 +362,7 @@ impl Gateway {
     }
 
     fn find_reachable_owner(&self, shard: Shard) -> Option<ReplicaId> {
-        let owner = self.index_writer.cursor.sessions.find_owner(shard)?;
+        let owner = self.ledger.index_writer.cursor.sessions.find_owner(shard)?;
         self.replicas.failover.is_reachable(owner).then_some(owner)
     }
 
@@ -379,7 +384,7 @@ impl Gateway {
         if self.replicas.is_draining || self.is_starting() {
             Availability::Unavailable
         } else if self.replicas.failover.is_backing_off(now_ms)
-            || 2 * self.connected_auditors.len() <= self.network.auditors().count()
+            || 2 * self.connected_auditors.len() <= self.ledger.network.auditors().count()
         {
             Availability::Degraded
         } else {
@@ -390,18 +395,18 @@ impl Gateway {
     /// Whether this process has a session and needs a claim while another replica is unreachable.
     fn is_claiming_without_peer(&self) -> bool {
         let Replicas { config, failover, .. } = &self.replicas;
-        self.ownership.claim_start_ms.is_some()
-            && self.session != Session::Opening
+        self.ledger.ownership.claim_start_ms.is_some()
+            && self.ledger.session != Session::Opening
             && config.list_peers().any(|peer| !failover.is_reachable(peer))
     }
 
     fn check_connectivity(&self, now_ms: u64) -> Result<(), &'static str> {
         let failover = &self.replicas.failover;
-        let confirmation_ms = self.replicas.stall_probe.get_confirmation_time(&self.network);
-        let contact_ms = self.follower.get_block_time().max(confirmation_ms);
-        let unanswered_ms = (self.ownership.claim_start_ms)
+        let confirmation_ms = self.replicas.stall_probe.get_confirmation_time(&self.ledger.network);
+        let contact_ms = self.ledger.follower.get_block_time().max(confirmation_ms);
+        let unanswered_ms = (self.ledger.ownership.claim_start_ms)
             .map_or(0, |start_ms| now_ms.saturating_sub(start_ms.max(contact_ms)));
-        let sessions = self.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
+        let sessions = self.ledger.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
         let mut owners = sessions.map(ReplicaId::from_session);
         let is_cut_off = |owner| {
             failover.is_takeover_deferred(now_ms, owner) || failover.has_one_way_partition(owner)

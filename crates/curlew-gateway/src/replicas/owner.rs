@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use super::id_locks::list_locked_tags;
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
 use super::{AdviceCommand, Replicas};
-use crate::payments::CheckedPayment;
+use crate::admission::payments::CheckedPayment;
 use crate::{Admission, Attempt, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
 
 /// The payments of rounds that are neither committed nor aborted.
@@ -140,7 +140,7 @@ impl Gateway {
         };
         let can_change = |Attempt { state, .. }| {
             state.get_refusal_reason().is_some()
-                || self.verdict_queries.has_batches() && !state.satisfies(Wait::Verdict)
+                || self.durability.verdict_queries.has_batches() && !state.satisfies(Wait::Verdict)
         };
         for WirePayment(TaggedPayment { id_tag, .. }) in payments {
             if self.replicas.subscriptions.contains_key(id_tag)

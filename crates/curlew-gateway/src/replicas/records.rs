@@ -88,8 +88,9 @@ impl Gateway {
     /// Whether the next block must wait for records. Until the session opens, the feed has the records
     /// of each block, and they must not precede those that an earlier process left missing.
     pub(crate) fn is_awaiting_records(&self) -> bool {
-        let limit = if self.session == Session::Opening { 1 } else { MAX_UNINDEXED_BATCH_COUNT };
-        self.index_writer.cursor.unindexed_batches.len() >= limit
+        let limit =
+            if self.ledger.session == Session::Opening { 1 } else { MAX_UNINDEXED_BATCH_COUNT };
+        self.ledger.index_writer.cursor.unindexed_batches.len() >= limit
     }
 
     /// Verifies the `entries` of the block at `height`, and indexes complete batches in ledger order.
@@ -98,7 +99,7 @@ impl Gateway {
         height: u64,
         entries: Vec<(u32, Bytes)>,
     ) -> Result<(), GatewayError> {
-        let (entries, writer) = (BTreeMap::from_iter(entries), &mut self.index_writer);
+        let (entries, writer) = (BTreeMap::from_iter(entries), &mut self.ledger.index_writer);
         let received = &mut self.replicas.record_fetcher.received;
         for UnindexedBatch { batch, .. } in
             writer.cursor.unindexed_batches.iter().filter(|it| it.height == height)

@@ -10,8 +10,8 @@ use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::substitution::{MIN_SUBSTITUTION_FIRM_COUNT, SeatMap};
 
+use super::own_batch::OwnBatch;
 use crate::Gateway;
-use crate::own_batch::OwnBatch;
 
 /// A seat that witnesses have found late.
 struct LateSeat {
@@ -36,15 +36,18 @@ impl Gateway {
     /// Deals a seat whose holder was late in an earlier batch to one substitute without waiting for
     /// notices, if the lane has an outside firm to spare.
     pub(crate) fn deal_seats_of_late_auditors(&mut self, batch: u64) {
-        let Some(OwnBatch { assignment, .. }) = self.own_batches.get(&batch) else { return };
+        let Some(OwnBatch { assignment, .. }) = self.submissions.own_batches.get(&batch) else {
+            return;
+        };
         let lane_auditors = &assignment.lane_auditors;
         if lane_auditors.len() <= MIN_SUBSTITUTION_FIRM_COUNT
-            || !lane_auditors.iter().any(|auditor| self.late_auditors.contains(auditor))
+            || !lane_auditors.iter().any(|auditor| self.submissions.late_auditors.contains(auditor))
         {
             return;
         }
         let seats = assignment.committees.iter().enumerate().filter_map(|(index, committee)| {
-            let (seat, _) = committee.seats().find(|(_, id)| self.late_auditors.contains(id))?;
+            let (seat, _) =
+                committee.seats().find(|(_, id)| self.submissions.late_auditors.contains(id))?;
             Some((index, seat))
         });
         self.deal_to_substitutes(batch, &seats.collect());
@@ -60,18 +63,18 @@ impl Gateway {
         seats: SeatMap,
     ) {
         let Some(OwnBatch { dealer: Some(_), assignment, substitutes, ordered_at, .. }) =
-            self.own_batches.get_mut(&batch)
+            self.submissions.own_batches.get_mut(&batch)
         else {
             return;
         };
         let Substitutes { notices, late_seats, timeout_ms, .. } = substitutes;
         notices.insert(witness, seats);
         let seats =
-            SeatMap::find_common(notices.values(), self.network.max_faulty_firm_count() + 1);
+            SeatMap::find_common(notices.values(), self.ledger.network.max_faulty_firm_count() + 1);
         let mut due_seats = SeatMap::default();
         for (index, seat) in seats.iter() {
             let Some(committee) = assignment.committees.get(index) else { continue };
-            self.late_auditors.insert(committee.auditors()[seat.index()]);
+            self.submissions.late_auditors.insert(committee.auditors()[seat.index()]);
             let late = late_seats.entry(index).or_insert(LateSeat { seat, due_ms: 0 });
             if now_ms >= late.due_ms {
                 late.due_ms = now_ms + *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
@@ -84,7 +87,7 @@ impl Gateway {
     /// Deals each of `seats` to one substitute more than its transaction has had so far.
     fn deal_to_substitutes(&mut self, batch: u64, seats: &SeatMap) {
         let Some(OwnBatch { dealer: Some(dealer), assignment, substitutes, ordered_at, .. }) =
-            self.own_batches.get_mut(&batch)
+            self.submissions.own_batches.get_mut(&batch)
         else {
             return;
         };
@@ -94,7 +97,10 @@ impl Gateway {
         ranked.rotate_left(start_index.unwrap_or_default());
         ranked.retain(|auditor| self.connected_auditors.contains(auditor));
         ranked.sort_by_key(|id| {
-            (self.suspended.binary_search(id).is_ok(), self.late_auditors.contains(id))
+            (
+                self.ledger.suspended.binary_search(id).is_ok(),
+                self.submissions.late_auditors.contains(id),
+            )
         });
 
         let mut deals = BTreeMap::<_, Vec<_>>::new();

@@ -13,10 +13,10 @@ use curlew_messages::message::Outbox;
 use curlew_messages::report::{SignedVote, Tally, Vote};
 use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
 
-use crate::dealer::{Dealer, group_seats_by_holder};
-use crate::jobs::Dealt;
-use crate::substitutes::Substitutes;
-use crate::unrecorded_verdicts::UnrecordedVerdicts;
+use super::dealer::{Dealer, group_seats_by_holder};
+use super::jobs::Dealt;
+use super::substitutes::Substitutes;
+use crate::verdict_durability::unrecorded_verdicts::UnrecordedVerdicts;
 
 /// An event, by its block and its index there.
 pub(crate) struct EventReference(pub(crate) Arc<CertifiedBlock>, pub(crate) usize);

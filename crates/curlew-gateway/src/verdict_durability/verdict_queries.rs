@@ -1,7 +1,7 @@
 //! Asks the holders whether another process of the member, earlier or concurrent, may have served a
 //! verdict that the ledger lacks.
 //!
-//! That process had 4 of the 7 seats [store the votes](crate::unrecorded_verdicts) first. So it served
+//! That process had 4 of the 7 seats [store the votes](crate::verdict_durability::unrecorded_verdicts) first. So it served
 //! none if 4 holders lack them, or if every seat that is still in the roster does.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
 use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
 
-use crate::vote_recovery::VoteRecovery;
+use super::vote_recovery::VoteRecovery;
 use crate::{Gateway, GatewayError, Session};
 
 /// How often the holders are asked, and their replies evaluated.
@@ -189,13 +189,13 @@ impl Gateway {
         height: u64,
         held_batches: Vec<HeldBatch>,
     ) {
-        let VerdictQueries { batches, replies, forgers, .. } = &mut self.verdict_queries;
+        let VerdictQueries { batches, replies, forgers, .. } = &mut self.durability.verdict_queries;
         replies.insert(auditor, Reply { request_ms, height });
         batches.values_mut().for_each(|queried| _ = queried.holdings.remove(&auditor));
         for held @ HeldBatch { batch, indices, .. } in held_batches {
             let Some(queried) = batches.get_mut(&batch) else { continue };
             if !forgers.contains(&auditor)
-                && queried.add_votes(now_ms, &self.network, auditor, held).is_ok()
+                && queried.add_votes(now_ms, &self.ledger.network, auditor, held).is_ok()
             {
                 queried.holdings.insert(auditor, indices);
             } else {
@@ -207,22 +207,22 @@ impl Gateway {
     /// Updates [`VerdictQueries::verified_position`], and asks the holders again if that is due.
     pub(crate) fn advance_verdict_queries(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         let is_replicated = self.is_replicated();
-        if is_replicated && now_ms >= self.verdict_queries.expiry_ms {
-            self.verdict_queries.verified_position = 0;
-            for queried in self.verdict_queries.batches.values_mut() {
+        if is_replicated && now_ms >= self.durability.verdict_queries.expiry_ms {
+            self.durability.verdict_queries.verified_position = 0;
+            for queried in self.durability.verdict_queries.batches.values_mut() {
                 queried.unserved = IndexSet::default();
             }
         }
         // Without blocks, the ledger may have recorded a verdict that the holders no longer report.
-        if !self.follower.is_synchronized(now_ms) {
-            self.verdict_queries.interval_positions = [0; 3];
+        if !self.ledger.follower.is_synchronized(now_ms) {
+            self.durability.verdict_queries.interval_positions = [0; 3];
         }
         if self.catch_up.is_importing() {
-            self.verdict_queries = VerdictQueries::default();
-        } else if now_ms >= self.verdict_queries.due_ms
-            || self.has_complete_index() && !self.verdict_queries.has_evaluation
+            self.durability.verdict_queries = VerdictQueries::default();
+        } else if now_ms >= self.durability.verdict_queries.due_ms
+            || self.has_complete_index() && !self.durability.verdict_queries.has_evaluation
         {
-            self.verdict_queries.due_ms = now_ms + QUERY_INTERVAL_MS;
+            self.durability.verdict_queries.due_ms = now_ms + QUERY_INTERVAL_MS;
             self.update_queried_batches(now_ms)?;
             self.evaluate_replies(now_ms);
             self.send_verdict_queries(now_ms);
@@ -237,7 +237,7 @@ impl Gateway {
         }
         let is_replicated = self.is_replicated();
         let unvoted_positions = self.get_unvoted_positions(now_ms);
-        let (height, queries) = (self.height(), &mut self.verdict_queries);
+        let (height, queries) = (self.height(), &mut self.durability.verdict_queries);
         if !std::mem::replace(&mut queries.has_evaluation, true) {
             queries.replies.clear();
             let deadline = Some(compute_deadline(now_ms, height));
@@ -252,7 +252,7 @@ impl Gateway {
         for (batch, queried) in &mut queries.batches {
             let is_unserved = |&index: &usize| {
                 unvoted_positions.contains(&(batch + index as u64))
-                    || !queried.may_be_served(&self.network, index, has_replied)
+                    || !queried.may_be_served(&self.ledger.network, index, has_replied)
             };
             queried.unserved = queried.unfinished.iter().filter(is_unserved).collect();
             queried
@@ -271,18 +271,18 @@ impl Gateway {
         }
         queries.unverified_own_tags.clear();
         for (batch, queried) in &queries.batches {
-            let Some(own) = self.own_batches.get(batch) else { continue };
+            let Some(own) = self.submissions.own_batches.get(batch) else { continue };
             let unverified = queried.unfinished - queried.unserved;
             queries
                 .unverified_own_tags
                 .extend(unverified.iter().map(|it| own.records[it].content_tag));
         }
-        queries.update_timeout_position(now_ms, self.index_writer.cursor.next_position);
+        queries.update_timeout_position(now_ms, self.ledger.index_writer.cursor.next_position);
         queries.expiry_ms = now_ms + RESULT_LIFETIME_MS;
     }
 
     fn send_verdict_queries(&mut self, now_ms: u64) {
-        let seats = self.verdict_queries.batches.values().flat_map(|queried| {
+        let seats = self.durability.verdict_queries.batches.values().flat_map(|queried| {
             queried.unfinished.iter().flat_map(|index| queried.committees[index].auditors())
         });
         for auditor in &BTreeSet::from_iter(seats) & &self.connected_auditors {
@@ -294,25 +294,26 @@ impl Gateway {
     /// Removes the batches that the ledger has finished, and adds further ones from the index.
     fn update_queried_batches(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         let (height, is_replicated) = (self.height(), self.is_replicated());
-        let create_batch = |record: &_| QueriedBatch::new(now_ms, height, &self.network, record);
+        let create_batch =
+            |record: &_| QueriedBatch::new(now_ms, height, &self.ledger.network, record);
         let (index, [older, newer]) =
-            (self.index_writer.index(), self.verdict_queries.earlier_positions);
-        let end_position = if is_replicated || self.session == Session::Opening {
+            (self.ledger.index_writer.index(), self.durability.verdict_queries.earlier_positions);
+        let end_position = if is_replicated || self.ledger.session == Session::Opening {
             older
         } else {
-            self.ownership.first_position
+            self.ledger.ownership.first_position
         };
-        let queries = &mut self.verdict_queries;
-        queries.earlier_positions = [newer, self.index_writer.cursor.next_position];
+        let queries = &mut self.durability.verdict_queries;
+        queries.earlier_positions = [newer, self.ledger.index_writer.cursor.next_position];
         for (&batch, queried) in &mut queries.batches {
-            queried.unfinished = self.index_writer.read_batch(batch, get_unfinished)?;
+            queried.unfinished = self.ledger.index_writer.read_batch(batch, get_unfinished)?;
         }
         queries.batches.retain(|_, queried| !queried.unfinished.is_empty());
-        for (&batch, own) in self.own_batches.iter().filter(|_| is_replicated) {
+        for (&batch, own) in self.submissions.own_batches.iter().filter(|_| is_replicated) {
             if now_ms >= own.ordered_at.time_ms + DEALER_LEASE_MS
                 && !queries.batches.contains_key(&batch)
             {
-                let queried = self.index_writer.read_batch(batch, |record| {
+                let queried = self.ledger.index_writer.read_batch(batch, |record| {
                     (!get_unfinished(record).is_empty()).then(|| create_batch(record))?
                 })?;
                 queries.batches.extend(queried.map(|queried| (batch, queried)));
@@ -332,8 +333,8 @@ impl Gateway {
                 queries.scanned_position = end_position.min(*first_position);
                 break;
             }
-            if record.member == self.member
-                && !self.own_batches.contains_key(first_position)
+            if record.member == self.ledger.member
+                && !self.submissions.own_batches.contains_key(first_position)
                 && !get_unfinished(record).is_empty()
             {
                 let Some(queried) = create_batch(record) else {

@@ -3,7 +3,7 @@
 //! Another process of the member may have served more than this index holds: the ledger's results since
 //! the last flush, and verdicts that the ledger lacks. No disk shows whether it did, so a process calls the
 //! verdict of a payment that it did not deal pending only after it has
-//! [asked the holders](crate::verdict_queries).
+//! [asked the holders](crate::verdict_durability::verdict_queries).
 
 use curlew_api::{Page, PaymentState};
 use curlew_messages::block::CertifiedBlock;
@@ -120,32 +120,33 @@ impl Recovery {
 impl Gateway {
     /// Returns the limits on the answers from the index, as of the last [`Self::handle_timeout`].
     pub fn get_recovery(&self) -> Recovery {
-        let (member, verified_position) = (self.member, self.verdict_queries.verified_position);
-        let timeout_position = self.verdict_queries.timeout_position;
+        let (member, verified_position) =
+            (self.ledger.member, self.durability.verdict_queries.verified_position);
+        let timeout_position = self.durability.verdict_queries.timeout_position;
         if !self.has_complete_index() {
             Recovery::IncompleteIndex
         } else if self.is_replicated() {
             Recovery::Replicated { member, verified_position, timeout_position }
         } else {
-            let first_position = self.ownership.first_position;
+            let first_position = self.ledger.ownership.first_position;
             Recovery::CompleteIndex { member, first_position, verified_position, timeout_position }
         }
     }
 
     /// Whether the gateway receives blocks as the ledger finalizes them.
     pub fn is_current(&self, now_ms: u64) -> bool {
-        matches!(self.session, super::Session::Open(_))
-            && self.follower.is_synchronized(now_ms)
-            && self.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
+        matches!(self.ledger.session, crate::Session::Open(_))
+            && self.ledger.follower.is_synchronized(now_ms)
+            && self.ledger.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
     }
 
     /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
     /// follower's bounded queue.
     pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        while !self.index_writer.index().is_buffer_full()
+        while !self.ledger.index_writer.index().is_buffer_full()
             && !self.is_awaiting_records()
             && !self.catch_up.is_importing()
-            && let Some(followed) = self.follower.poll_block()
+            && let Some(followed) = self.ledger.follower.poll_block()
         {
             let block = followed.block.clone();
             if block.result.header.height == self.height() {
@@ -161,7 +162,7 @@ impl Gateway {
     /// `block`. The store guarantees that the other rows are those that the cursor was written
     /// with.
     fn verify_cursor(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
-        let is_equal = self.index_writer.cursor.beacon == Some(block.beacon());
+        let is_equal = self.ledger.index_writer.cursor.beacon == Some(block.beacon());
         if is_equal { Ok(()) } else { Err(GatewayError::ForeignIndex { height: self.height() }) }
     }
 }

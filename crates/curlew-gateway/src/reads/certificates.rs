@@ -38,9 +38,9 @@ impl Gateway {
         let own_batch = self.find_own_batch(position);
         let mut evidence =
             own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default();
-        evidence
-            .votes
-            .extend(self.stored_votes.find_votes(position).into_iter().flatten().cloned());
+        evidence.votes.extend(
+            self.durability.stored_votes.find_votes(position).into_iter().flatten().cloned(),
+        );
         evidence
     }
 
@@ -51,14 +51,14 @@ impl Gateway {
     ) -> Result<Option<Evidence>, GatewayError> {
         let Some((_, index)) = self.find_own_batch(position) else { return Ok(None) };
         let verdict =
-            self.index_writer.read_batch(position, |record| record.verdicts.get(index))?;
+            self.ledger.index_writer.read_batch(position, |record| record.verdicts.get(index))?;
         Ok(verdict.map(|_| self.collect_evidence(position)))
     }
 
     /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.
     pub fn create_assembler(&self, position: u64) -> Option<CertificateAssembler> {
         Some(CertificateAssembler {
-            network: self.network.clone(),
+            network: self.ledger.network.clone(),
             beacon_key: self.beacon_key()?.clone(),
             position,
             local: self.collect_evidence(position),

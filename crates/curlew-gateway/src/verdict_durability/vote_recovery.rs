@@ -1,7 +1,7 @@
 //! Serves the verdicts of a queried batch without the ledger and without the process that dealt it.
 //!
-//! The holders' [replies](crate::verdict_queries) have their own votes. Any process of the member counts
-//! those, and then makes them [durable](crate::unrecorded_verdicts) as the dealing process would.
+//! The holders' [replies](crate::verdict_durability::verdict_queries) have their own votes. Any process of the member counts
+//! those, and then makes them [durable](crate::verdict_durability::unrecorded_verdicts) as the dealing process would.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +12,9 @@ use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::HeldBatch;
 use curlew_messages::{AuditorId, Committee, Network, Outcomes};
 
-use crate::own_batch::VoteCount;
-use crate::unrecorded_verdicts::{CountedVotes, UnrecordedVerdicts};
-use crate::verdict_queries::{DEALER_LEASE_MS, QueriedBatch};
+use super::unrecorded_verdicts::{CountedVotes, UnrecordedVerdicts};
+use super::verdict_queries::{DEALER_LEASE_MS, QueriedBatch};
+use crate::submission::own_batch::VoteCount;
 use crate::{Gateway, GatewayError};
 
 /// How long a batch is queried before the holders' own votes count. A ledger that is merely slow records
@@ -73,7 +73,7 @@ impl Gateway {
     pub(crate) fn advance_vote_recovery(&mut self, now: Now) -> Result<(), GatewayError> {
         let delay_ms = if self.is_replicated() { DEALER_LEASE_MS } else { 0 };
         let mut released_verdicts = Vec::new();
-        for (&batch, queried) in &mut self.verdict_queries.batches {
+        for (&batch, queried) in &mut self.durability.verdict_queries.batches {
             let QueriedBatch { committees, votes, unfinished, recovery, .. } = queried;
             let counted = CountedVotes {
                 committees,
@@ -84,8 +84,8 @@ impl Gateway {
                 &mut recovery.storage,
                 now,
                 delay_ms,
-                &self.network,
-                &mut self.stored_votes,
+                &self.ledger.network,
+                &mut self.durability.stored_votes,
                 &mut self.outbox,
             );
             if !released.is_empty() {
@@ -103,16 +103,21 @@ impl Gateway {
         batch: u64,
         verdicts: &Outcomes,
     ) -> Result<(), GatewayError> {
-        self.index_writer.cache_batch(batch)?;
+        self.ledger.index_writer.cache_batch(batch)?;
         for add_change in [IndexWriter::add_acceptances, IndexWriter::add_verdicts] {
-            if let Some(change) = add_change(&mut self.index_writer, batch, verdicts) {
-                self.activity.record_change(&change);
-                self.payments.apply_change(now_ms, change, self.own_batches.get(&batch));
+            if let Some(change) = add_change(&mut self.ledger.index_writer, batch, verdicts) {
+                self.ledger.activity.record_change(&change);
+                self.submissions.payments.apply_change(
+                    now_ms,
+                    &self.ledger.calendar,
+                    change,
+                    self.submissions.own_batches.get(&batch),
+                );
             }
         }
         // No client may wait for these payments, so there may be no update to publish.
-        self.index_writer.write_changes()?;
-        self.payments.statistics.publication_count += 1;
+        self.ledger.index_writer.write_changes()?;
+        self.submissions.payments.statistics.publication_count += 1;
         Ok(())
     }
 }

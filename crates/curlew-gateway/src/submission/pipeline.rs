@@ -19,11 +19,11 @@ use curlew_proof::CommittedPayment;
 use curlew_rules::MemberId;
 use foldhash::HashMap;
 
-use crate::jobs::{CommitJob, Committed};
+use super::jobs::{CommitJob, Committed};
+use super::placeholders::NO_PAYMENT_DATE;
+use super::window::Window;
 use crate::keys::GroupKeys;
-use crate::placeholders::NO_PAYMENT_DATE;
 use crate::tags::TaggedPayment;
-use crate::window::Window;
 
 /// The most undecided payments; further ones are declined.
 pub const MAX_PENDING_COUNT: usize = 49_152;
@@ -60,7 +60,7 @@ struct OutstandingSubmission {
 pub(crate) struct Pipeline {
     payments: HashMap<Tag, PendingPayment>,
     queue: VecDeque<Tag>,
-    /// The payments that the policy does not permit. Their [placeholders](crate::placeholders) must share no
+    /// The payments that the policy does not permit. Their [placeholders](crate::submission::placeholders) must share no
     /// batch with a commitment, so no other submission is outstanding together with theirs.
     placeholder_queue: VecDeque<Tag>,
     /// By sequence number.

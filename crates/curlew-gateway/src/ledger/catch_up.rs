@@ -12,8 +12,8 @@ use curlew_messages::{FirmId, NodeId};
 use curlew_segments::verify_blobs;
 use tracing::info;
 
-use crate::sessions::Session;
-use crate::totals::TotalsFetcher;
+use super::sessions::Session;
+use crate::reads::totals::TotalsFetcher;
 use crate::{Gateway, GatewayError};
 
 /// The most blocks of segments that an empty gateway replays.
@@ -82,7 +82,9 @@ impl Gateway {
     pub(crate) fn handle_catch_up_connection(&mut self, firm: FirmId, is_connected: bool) {
         if !is_connected {
             self.catch_up.connected_firms.remove(&firm);
-        } else if self.catch_up.connected_firms.insert(firm) && self.session == Session::Opening {
+        } else if self.catch_up.connected_firms.insert(firm)
+            && self.ledger.session == Session::Opening
+        {
             self.send_segment_request(firm, SegmentRequest::Latest);
         }
     }
@@ -116,9 +118,9 @@ impl Gateway {
 
     /// Starts an import if an offer calls for one, and repeats an overdue request.
     pub(crate) fn handle_catch_up_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let (cursor, index) = (&self.index_writer.cursor, self.index_writer.index());
+        let (cursor, index) = (&self.ledger.index_writer.cursor, self.ledger.index_writer.index());
         if let Some(oldest) = cursor.unindexed_batches.front()
-            && self.session != Session::Opening
+            && self.ledger.session != Session::Opening
             && oldest.height < index.get_coverage()?.get_floor().height
         {
             return Err(GatewayError::Pruned { height: oldest.height });
@@ -126,12 +128,16 @@ impl Gateway {
         if self.catch_up.import.is_none()
             && let Some(segment) = self.select_offer()?
         {
-            let height = self.index_writer.cursor.get_indexed_height();
-            if self.session != Session::Opening {
+            let height = self.ledger.index_writer.cursor.get_indexed_height();
+            if self.ledger.session != Session::Opening {
                 return Err(GatewayError::Pruned { height });
             }
             info!(height, last_height = segment.header.last_height, "starting from a segment");
-            let import = Import::start(self.index_writer.index().clone(), self.member, segment)?;
+            let import = Import::start(
+                self.ledger.index_writer.index().clone(),
+                self.ledger.member,
+                segment,
+            )?;
             (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
             self.catch_up.request = None;
         }
@@ -143,17 +149,18 @@ impl Gateway {
     /// the session opens, one that is far ahead counts too.
     fn select_offer(&mut self) -> Result<Option<CertifiedSegment>, GatewayError> {
         let CatchUp { offers, max_replay_count, is_required, .. } = &mut self.catch_up;
-        let Some((_, verifier)) = self.follower.beacon_key().filter(|_| !offers.is_empty()) else {
+        let Some((_, verifier)) = self.ledger.follower.beacon_key().filter(|_| !offers.is_empty())
+        else {
             return Ok(None);
         };
-        let height = self.index_writer.cursor.get_indexed_height();
+        let height = self.ledger.index_writer.cursor.get_indexed_height();
         // The rows of an interrupted import are consistent only with that segment or a later one.
         let interrupted =
-            self.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
+            self.ledger.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
         let is_needed = |it: &CertifiedSegment| match interrupted {
             Some(header) => it.header.index >= header.index,
             None => {
-                self.session == Session::Opening
+                self.ledger.session == Session::Opening
                     && it.header.last_height > height + *max_replay_count
                     || it.floor.height > height.max(FIRST_HEIGHT)
             }
@@ -167,7 +174,7 @@ impl Gateway {
     fn request_blobs(&mut self, now_ms: u64) {
         let CatchUp { import, request, source_index, is_required, .. } = &mut self.catch_up;
         let is_awaited = request.as_ref().is_some_and(|&(_, deadline_ms)| now_ms < deadline_ms);
-        if !*is_required || is_awaited || self.index_writer.index().is_buffer_full() {
+        if !*is_required || is_awaited || self.ledger.index_writer.index().is_buffer_full() {
             return;
         }
         *source_index += usize::from(request.is_some());
@@ -200,11 +207,11 @@ impl Gateway {
         if import.is_finished() {
             (self.catch_up.import, self.catch_up.is_required) = (None, false);
             self.catch_up.max_replay_count = MAX_REPLAY_COUNT;
-            let index = self.index_writer.index().clone();
-            self.payments.calendar = index.get_calendar()?;
-            self.totals = TotalsFetcher::open(self.member, &index)?;
-            self.index_writer = IndexWriter::open(index)?;
-            self.follower.restart_at(self.height(), &mut self.outbox);
+            let index = self.ledger.index_writer.index().clone();
+            self.ledger.calendar = index.get_calendar()?;
+            self.totals = TotalsFetcher::open(self.ledger.member, &index)?;
+            self.ledger.index_writer = IndexWriter::open(index)?;
+            self.ledger.follower.restart_at(self.height(), &mut self.outbox);
             info!(height = self.height(), "the index has reached the end of the segment");
         }
         Ok(())

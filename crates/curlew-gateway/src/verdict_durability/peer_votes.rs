@@ -1,6 +1,6 @@
 //! Rules out a served verdict without the holders, from the heartbeats of the member's other processes.
 //!
-//! A process serves an unrecorded verdict more than [`QUERY_LEASE_MS`](crate::verdict_queries::QUERY_LEASE_MS)
+//! A process serves an unrecorded verdict more than [`QUERY_LEASE_MS`](crate::verdict_durability::verdict_queries::QUERY_LEASE_MS)
 //! after it has counted the votes. So none is served if every process has run since the batch's ordering, and
 //! recently had no such votes.
 
@@ -11,7 +11,7 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::ReplicaId;
 use serde::{Deserialize, Serialize};
 
-use crate::verdict_queries::MAX_QUERY_AGE_MS;
+use super::verdict_queries::MAX_QUERY_AGE_MS;
 use crate::{Gateway, Session};
 
 /// The nonce of a process, and a value of its clock.
@@ -42,8 +42,8 @@ impl Gateway {
     pub(crate) fn create_vote_status(&self, now_ms: u64, peer: ReplicaId) -> VoteStatus {
         let Range { start, end } = self.get_own_unvoted_positions();
         VoteStatus {
-            timestamp: (self.nonce, now_ms),
-            echo: self.peer_votes.latest.get(&peer).map(|status| status.timestamp),
+            timestamp: (self.ledger.nonce, now_ms),
+            echo: self.durability.peer_votes.latest.get(&peer).map(|status| status.timestamp),
             replica_count: self.replicas.config.count,
             height: self.height(),
             unvoted_positions: [start, end],
@@ -51,19 +51,19 @@ impl Gateway {
     }
 
     pub(crate) fn handle_vote_status(&mut self, peer: ReplicaId, status: VoteStatus) {
-        let previous = self.peer_votes.latest.insert(peer, status);
+        let previous = self.durability.peer_votes.latest.insert(peer, status);
         let applicable =
             previous.into_iter().chain([status]).rfind(|it| it.height <= self.height());
-        self.peer_votes.applicable.extend(applicable.map(|status| (peer, status)));
+        self.durability.peer_votes.applicable.extend(applicable.map(|status| (peer, status)));
     }
 
     /// Returns positions at which no process of the member has counted an unrecorded verdict.
     pub(crate) fn get_unvoted_positions(&self, now_ms: u64) -> Range<u64> {
         let config = self.replicas.config;
         let is_recent =
-            |(nonce, time_ms)| nonce == self.nonce && now_ms <= time_ms + MAX_QUERY_AGE_MS;
+            |(nonce, time_ms)| nonce == self.ledger.nonce && now_ms <= time_ms + MAX_QUERY_AGE_MS;
         let intersect = |positions: Range<u64>, peer| {
-            let status = self.peer_votes.applicable.get(&peer)?;
+            let status = self.durability.peer_votes.applicable.get(&peer)?;
             let [start, end] = status.unvoted_positions;
             (status.echo.is_some_and(is_recent) && status.replica_count == config.count)
                 .then(|| positions.start.max(start)..positions.end.min(end))
@@ -72,13 +72,20 @@ impl Gateway {
     }
 
     fn get_own_unvoted_positions(&self) -> Range<u64> {
-        if self.session == Session::Opening || self.ownership.has_outdated_count {
+        if self.ledger.session == Session::Opening || self.ledger.ownership.has_outdated_count {
             return 0..0;
         }
-        let own = self.own_batches.iter().filter(|(_, batch)| !batch.get_unrecorded().is_empty());
-        let others =
-            self.stored_votes.list_votes().chain(self.verdict_queries.list_unrecorded_votes());
+        let own = self
+            .submissions
+            .own_batches
+            .iter()
+            .filter(|(_, batch)| !batch.get_unrecorded().is_empty());
+        let others = self
+            .durability
+            .stored_votes
+            .list_votes()
+            .chain(self.durability.verdict_queries.list_unrecorded_votes());
         let voted_batches = own.map(|(&batch, _)| batch).chain(others.map(|it| it.vote.batch));
-        self.ownership.first_position..voted_batches.min().unwrap_or(u64::MAX)
+        self.ledger.ownership.first_position..voted_batches.min().unwrap_or(u64::MAX)
     }
 }

@@ -11,8 +11,8 @@ use curlew_messages::substitution::SeatMap;
 use curlew_proof::{BUNDLE_SIZE, Dealing};
 use curlew_rules::PublicTerms;
 
+use super::deal_frame::encode_deal;
 use crate::DealJob;
-use crate::deal_frame::encode_deal;
 
 /// It exists only in the memory of the process that committed the transactions.
 pub(crate) struct Dealer {

@@ -23,31 +23,31 @@ pub struct GatewayStatistics {
 impl Gateway {
     /// The auditors that are left out of new draws.
     pub fn suspended_auditors(&self) -> &[AuditorId] {
-        &self.suspended
+        &self.ledger.suspended
     }
 
     /// The number of payments that are neither accepted nor finally refused.
     pub fn pending_count(&self) -> usize {
-        self.payments.pipeline.pending_count()
+        self.submissions.payments.pipeline.pending_count()
     }
 
     /// The counters.
     pub fn statistics(&self) -> GatewayStatistics {
-        self.payments.statistics
+        self.submissions.payments.statistics
     }
 
     /// The time that payments have spent in the gateway's stages.
     pub fn stage_times(&self) -> &StageTimes {
-        &self.payments.pipeline.stage_times
+        &self.submissions.payments.pipeline.stage_times
     }
 
     /// The totals and latest violations of all members.
     pub fn summary(&self) -> &Summary {
-        &self.index_writer.cursor.summary
+        &self.ledger.index_writer.cursor.summary
     }
 
     /// The recent throughput and latency of all members.
     pub fn activity(&self) -> &Activity {
-        &self.activity
+        &self.ledger.activity
     }
 }

@@ -141,7 +141,7 @@ impl Gateway {
             Some((_, Progress::Fetching(_))) => Err(TotalsError::Fetching),
             Some((_, Progress::Decoded(totals))) => Ok(totals.clone()),
             None if !self.has_complete_index() => Err(TotalsError::Fetching),
-            None => match self.payments.calendar.get_phase(date) {
+            None => match self.ledger.calendar.get_phase(date) {
                 None | Some(Phase::CutOff) => Err(TotalsError::NotFixed),
                 Some(Phase::Closed) => Err(TotalsError::NotHeld),
                 // The member has joined since.

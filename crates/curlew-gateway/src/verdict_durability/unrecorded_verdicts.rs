@@ -17,8 +17,8 @@ use curlew_messages::verdict_votes::select_votes;
 use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use itertools::Itertools;
 
-use crate::own_batch::OwnBatch;
-use crate::verdict_queries::QUERY_LEASE_MS;
+use super::verdict_queries::QUERY_LEASE_MS;
+use crate::submission::own_batch::OwnBatch;
 use crate::{Gateway, GatewayError};
 
 /// How long the ledger may lack a counted verdict before the gateway submits its votes.
@@ -156,11 +156,11 @@ impl Gateway {
     /// Handles the confirmation of `sender` that it has stored the votes on `indices` of `batch`.
     pub(crate) fn handle_votes_stored(&mut self, sender: NodeId, batch: u64, indices: IndexSet) {
         if let Some(OwnBatch { unrecorded: Some(progress), assignment, .. }) =
-            self.own_batches.get_mut(&batch)
+            self.submissions.own_batches.get_mut(&batch)
         {
             progress.add_confirmation(&assignment.committees, sender, indices);
         }
-        if let Some(queried) = self.verdict_queries.batches.get_mut(&batch)
+        if let Some(queried) = self.durability.verdict_queries.batches.get_mut(&batch)
             && let Some(progress) = &mut queried.recovery.storage
         {
             progress.add_confirmation(&queried.committees, sender, indices);
@@ -171,7 +171,7 @@ impl Gateway {
     pub(crate) fn advance_unrecorded_verdicts(&mut self, now: Now) -> Result<(), GatewayError> {
         // Another process may call a verdict pending until its last query before the storage expires.
         let delay_ms = if self.is_replicated() { QUERY_LEASE_MS } else { 0 };
-        for (&batch, own_batch) in &mut self.own_batches {
+        for (&batch, own_batch) in &mut self.submissions.own_batches {
             let counted = CountedVotes {
                 committees: &own_batch.assignment.committees,
                 votes: &own_batch.votes,
@@ -181,22 +181,33 @@ impl Gateway {
                 &mut own_batch.unrecorded,
                 now,
                 delay_ms,
-                &self.network,
-                &mut self.stored_votes,
+                &self.ledger.network,
+                &mut self.durability.stored_votes,
                 &mut self.outbox,
             );
             let verdicts = own_batch.count.verdicts.select(released);
-            if let Some(change) = self.index_writer.add_verdicts(batch, &verdicts) {
-                self.activity.record_change(&change);
-                self.payments.apply_change(now.time_ms, change, Some(own_batch));
+            if let Some(change) = self.ledger.index_writer.add_verdicts(batch, &verdicts) {
+                self.ledger.activity.record_change(&change);
+                self.submissions.payments.apply_change(
+                    now.time_ms,
+                    &self.ledger.calendar,
+                    change,
+                    Some(own_batch),
+                );
             }
         }
         self.advance_vote_recovery(now)?;
-        let own_votes = self.own_batches.values().flat_map(|it| it.list_overdue_votes(now));
-        let votes = (own_votes.chain(self.stored_votes.list_votes()))
-            .chain(self.verdict_queries.list_unrecorded_votes())
+        let own_votes =
+            self.submissions.own_batches.values().flat_map(|it| it.list_overdue_votes(now));
+        let votes = (own_votes.chain(self.durability.stored_votes.list_votes()))
+            .chain(self.durability.verdict_queries.list_unrecorded_votes())
             .unique_by(|signed| (signed.vote.batch, signed.signature));
-        self.vote_relay.submit_due_votes(now.time_ms, votes, &mut self.follower, &mut self.outbox);
-        Ok(self.stored_votes.write_changes(self.index_writer.index())?)
+        self.durability.vote_relay.submit_due_votes(
+            now.time_ms,
+            votes,
+            &mut self.ledger.follower,
+            &mut self.outbox,
+        );
+        Ok(self.durability.stored_votes.write_changes(self.ledger.index_writer.index())?)
     }
 }

@@ -7,7 +7,7 @@ use curlew_api::{RequestPosition, RequestTime, Revision};
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{BalanceStatement, Currency, DayStatus, SettlementDate};
 
-use crate::payments::{FUTURE_POSITION_REASON, Payments};
+use super::payments::FUTURE_POSITION_REASON;
 use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
 
 /// What the known parts of a revision show about a statement and its request.
@@ -85,8 +85,9 @@ impl Gateway {
         for (index, statement) in statements.iter().enumerate() {
             let known = self.compare_with_revisions(statement, request.min.position)?;
             let group = (statement.settlement_date, statement.currency);
-            let confirmed_position = self.payments.confirmed_positions.get(&group).copied();
-            let claim_position = self.ownership.first_statement_position;
+            let confirmed_position =
+                self.submissions.payments.confirmed_positions.get(&group).copied();
+            let claim_position = self.ledger.ownership.first_statement_position;
             // A request without `as_of` has no identity but its balances, so their refusal is recorded.
             let refusal = (!request.is_explicit).then(|| {
                 let BalanceStatement { opening_balance, closing_balance, .. } = statement;
@@ -94,7 +95,7 @@ impl Gateway {
             });
             let refusal_attempt = refusal.as_ref().map(|it| self.find_attempt(it)).transpose()?;
             let refusal_position = refusal_attempt.and_then(|it| Some(it?.ordering?.0));
-            let filing = self.payments.calendar.get_filing(statement.settlement_date);
+            let filing = self.ledger.calendar.get_filing(statement.settlement_date);
             let was_early = refusal_position
                 .is_some_and(|it| filing.is_some_and(|filing| it < filing.first_position));
             let revision = match select_revision(
@@ -113,7 +114,7 @@ impl Gateway {
                 }
                 Err(rejection) => return Ok(Err(rejection)),
             };
-            let status = self.payments.calendar.get_status(statement.settlement_date);
+            let status = self.ledger.calendar.get_status(statement.settlement_date);
             let is_early =
                 matches!(status, DayStatus::OutsideWindow | DayStatus::Open | DayStatus::CutOff);
             // The refusal is final only if the totals are fixed at a position above `as_of`.
@@ -132,7 +133,7 @@ impl Gateway {
         }
         if let Some(rejection) = ambiguity {
             // The client's next request needs a greater position, also on an idle ledger.
-            if is_at_end || self.next_position() <= self.ownership.first_statement_position {
+            if is_at_end || self.next_position() <= self.ledger.ownership.first_statement_position {
                 self.request_position(now_ms);
             }
             return Ok(Err(rejection));
@@ -156,7 +157,8 @@ impl Gateway {
         groups: Vec<(SettlementDate, Currency)>,
         position: RequestTime,
     ) {
-        let Payments { confirmed_positions, calendar, .. } = &mut self.payments;
+        let confirmed_positions = &mut self.submissions.payments.confirmed_positions;
+        let calendar = &self.ledger.calendar;
         for group in groups {
             let confirmed_position = confirmed_positions.entry(group).or_default();
             *confirmed_position = position.max(*confirmed_position);
@@ -169,7 +171,7 @@ impl Gateway {
         statement: &BalanceStatement,
         revision: u16,
     ) -> [TaggedPayment; 4] {
-        let tag = |part| TaggedPayment::from_statement_part(&self.network, &self.keys, part);
+        let tag = |part| TaggedPayment::from_statement_part(&self.ledger.network, &self.keys, part);
         statement.to_transactions(revision).map(tag)
     }
 
@@ -182,9 +184,9 @@ impl Gateway {
         statement: &BalanceStatement,
         as_of: u64,
     ) -> Result<Vec<KnownRevision>, GatewayError> {
-        let index = self.index_writer.index();
+        let index = self.ledger.index_writer.index();
         let ordered = index.get_latest_revision(statement.settlement_date, statement.currency)?;
-        let filing = self.payments.calendar.get_filing(statement.settlement_date);
+        let filing = self.ledger.calendar.get_filing(statement.settlement_date);
         let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
         let &BalanceStatement { member, currency, settlement_date: date, .. } = statement;
         let written_off_revision =

@@ -17,9 +17,9 @@ use curlew_proof::{
 };
 use curlew_rules::{Payment, PaymentFault};
 
-use crate::dealer::{Dealer, group_seats_by_holder};
+use super::dealer::{Dealer, group_seats_by_holder};
+use super::placeholders::create_placeholder;
 use crate::keys::GroupKeys;
-use crate::placeholders::create_placeholder;
 use crate::tags::TaggedPayment;
 
 /// The fewest payments that repay the wake-up of another thread.
@@ -33,7 +33,7 @@ pub enum Job {
     Deal(DealJob),
 }
 
-/// The input of [`Gateway::handle_job_output`](super::Gateway::handle_job_output).
+/// The input of [`Gateway::handle_job_output`](crate::Gateway::handle_job_output).
 pub struct JobOutput(pub(crate) Output);
 
 pub(crate) enum Output {

@@ -13,7 +13,7 @@ use curlew_messages::block::Event;
 use curlew_messages::message::Message;
 use curlew_messages::{IndexSet, NodeId};
 
-use crate::own_batch::EventReference;
+use crate::submission::own_batch::EventReference;
 use crate::{Gateway, GatewayError};
 
 /// How long an accepted transaction may lack its verdict before its acceptance is flushed to the index.
@@ -63,17 +63,20 @@ impl Gateway {
             self.store_acceptances(now_ms)?;
             self.send_acceptances(now_ms)?;
         }
-        let durable_version = self.index_writer.index().get_durable_version();
+        let durable_version = self.ledger.index_writer.index().get_durable_version();
         while let Some((_, batch, indices)) =
-            self.acceptance_relay.unflushed.pop_front_if(|it| it.0 <= durable_version)
+            self.durability.acceptance_relay.unflushed.pop_front_if(|it| it.0 <= durable_version)
         {
-            indices.iter().for_each(|it| self.payments.release_acceptance(batch + it as u64));
+            indices
+                .iter()
+                .for_each(|it| self.submissions.payments.release_acceptance(batch + it as u64));
         }
         Ok(())
     }
 
     fn store_acceptances(&mut self, now_ms: u64) -> io::Result<()> {
-        let (relay, index) = (&mut self.acceptance_relay, self.index_writer.index());
+        let (relay, index) =
+            (&mut self.durability.acceptance_relay, self.ledger.index_writer.index());
         if !relay.recent.is_empty() || !relay.stored.events.is_empty() {
             // A start from a segment skips the events of the batches below its floor.
             let settled = ..index.get_coverage()?.get_floor().position;
@@ -84,10 +87,11 @@ impl Gateway {
         let due = relay.recent.extract_if(.., |_, it| now_ms >= it.0 + STORAGE_TIMEOUT_MS);
         let mut additions = Vec::new();
         for (batch, (arrival_ms, event)) in due {
-            if !self.index_writer.read_batch(batch, get_overdue)?.is_empty() {
+            if !self.ledger.index_writer.read_batch(batch, get_overdue)?.is_empty() {
                 let event = event.prove();
                 additions.extend(event.event.get_acceptance());
-                relay.stored.beacon_key = self.follower.beacon_key().map(|(key, _)| key.clone());
+                relay.stored.beacon_key =
+                    self.ledger.follower.beacon_key().map(|(key, _)| key.clone());
                 relay.stored.events.insert(batch, event);
                 relay.relay_due_times_ms.entry(batch).or_insert(arrival_ms + RELAY_INTERVAL_MS);
                 relay.has_unwritten_change = true;
@@ -105,7 +109,8 @@ impl Gateway {
     }
 
     fn send_acceptances(&mut self, now_ms: u64) -> io::Result<()> {
-        let AcceptanceRelay { stored, relay_due_times_ms, .. } = &mut self.acceptance_relay;
+        let AcceptanceRelay { stored, relay_due_times_ms, .. } =
+            &mut self.durability.acceptance_relay;
         let Some(beacon_key) = &stored.beacon_key else { return Ok(()) };
         for (&batch, event) in &stored.events {
             let due_ms = relay_due_times_ms.entry(batch).or_default();
@@ -113,13 +118,14 @@ impl Gateway {
                 continue;
             }
             *due_ms = now_ms + RELAY_INTERVAL_MS;
-            let own = self.own_batches.get(&batch);
-            let (committees, counted) = match (own, self.verdict_queries.batches.get(&batch)) {
-                (Some(own), _) => (&own.assignment.committees, own.count.verdicts.indices()),
-                (None, Some(queried)) => (&queried.committees, queried.votes.indices),
-                (None, None) => continue,
-            };
-            let overdue = self.index_writer.read_batch(batch, get_overdue)? - counted;
+            let own = self.submissions.own_batches.get(&batch);
+            let (committees, counted) =
+                match (own, self.durability.verdict_queries.batches.get(&batch)) {
+                    (Some(own), _) => (&own.assignment.committees, own.count.verdicts.indices()),
+                    (None, Some(queried)) => (&queried.committees, queried.votes.indices),
+                    (None, None) => continue,
+                };
+            let overdue = self.ledger.index_writer.read_batch(batch, get_overdue)? - counted;
             let committees = overdue.iter().filter_map(|index| committees.get(index));
             let key_frame = Message::BeaconKey(beacon_key.clone()).to_frame();
             let frame = Message::Acceptance(Box::new(event.clone())).to_frame();

@@ -1,0 +1,261 @@
+//! The admission of a member's payments.
+
+use curlew_api::{PaymentState, Wait};
+use curlew_follower::LoadedPolicy;
+use curlew_messages::maintenance::day::{BarReason, Filing};
+use curlew_messages::roster::Status;
+use curlew_rules::TransactionKind;
+use foldhash::{HashMap, HashMapExt};
+
+use crate::reads::lookup::{Attempt, FOREIGN_SHARD_REASON};
+use crate::submission::pipeline::MAX_PENDING_COUNT;
+use crate::tags::TaggedPayment;
+use crate::{Admission, Gateway, GatewayError};
+
+pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's next_position";
+
+/// The reason that none of a request's payments is admitted.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// The gateway is not ready, for this reason.
+    NotReady(&'static str),
+    /// The request has a result once the ledger has assigned a further position, which is imminent.
+    PositionPending,
+    /// The payment at this index reuses a payment id with other content.
+    Conflict(usize),
+    /// The payment at this index [is invalid](TaggedPayment::is_repetition_only), and repeats no attempt.
+    Invalid(usize),
+    /// The statement at this index would replace a revision that is later than its request.
+    OutdatedStatement(usize),
+    /// The statement at this index follows every revision, but may precede a repetition of the current one.
+    AmbiguousStatement(usize),
+    /// The statement at this index has been corrected too often.
+    RevisionLimit(usize),
+    /// The request would exceed [`MAX_PENDING_COUNT`].
+    Overloaded,
+}
+
+/// What the admission of one payment does.
+pub(crate) struct CheckedPayment {
+    state: PaymentState,
+    pub(crate) is_queued: bool,
+    /// Whether it starts a new attempt after a refusal of the same content.
+    pub(crate) follows_refusal: bool,
+}
+
+impl Gateway {
+    /// Admits all of `payments` or none.
+    pub(crate) fn submit_payments(
+        &mut self,
+        now_ms: u64,
+        payments: Vec<TaggedPayment>,
+    ) -> Result<Result<Admission, Rejection>, GatewayError> {
+        let checked = self.check_payments(now_ms, &payments, MAX_PENDING_COUNT)?;
+        Ok(checked.map(|checked| self.admit_payments(now_ms, payments, checked)))
+    }
+
+    /// Decides the admission of `payments`, after which at most `capacity` may be pending. It changes
+    /// nothing.
+    pub(crate) fn check_payments(
+        &self,
+        now_ms: u64,
+        payments: &[TaggedPayment],
+        capacity: usize,
+    ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
+        let policy = match self.check_admission(now_ms) {
+            Ok(policy) => policy,
+            Err(reason) => return self.check_repetitions(payments, reason),
+        };
+        let shards = self.get_writable_shards();
+        let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
+        let mut first_indices = HashMap::with_capacity(payments.len());
+        let mut pending_count = self.pending_count();
+        for (index, payment) in payments.iter().enumerate() {
+            let first_index = *first_indices.entry(payment.id_tag).or_insert(index);
+            let result = if !shards.contains(payment.get_shard()) {
+                Err(Rejection::NotReady(FOREIGN_SHARD_REASON))
+            } else if payment.as_of > self.next_position() {
+                Err(Rejection::NotReady(FUTURE_POSITION_REASON))
+            } else if first_index == index {
+                let attempt = self.find_binding_attempt(policy, payment)?;
+                self.check_payment(policy, index, payment, attempt)
+            } else if payment.matches_content_tag(payments[first_index].content_tag) {
+                Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
+            } else {
+                Err(Rejection::Conflict(index))
+            };
+            pending_count += usize::from(result.as_ref().is_ok_and(|it| it.is_queued));
+            match result {
+                Ok(_) if pending_count > capacity => return Ok(Err(Rejection::Overloaded)),
+                Ok(payment) => checked.push(payment),
+                Err(rejection) => return Ok(Err(rejection)),
+            }
+        }
+        Ok(Ok(checked))
+    }
+
+    /// Returns the latest attempt with the id of `payment`. If that has other content and has freed the id,
+    /// it returns the latest attempt with the content of `payment` instead.
+    fn find_binding_attempt(
+        &self,
+        loaded: &LoadedPolicy,
+        payment: &TaggedPayment,
+    ) -> Result<Option<Attempt>, GatewayError> {
+        let (policy, date) = (loaded.compiled.policy(), payment.payment.settlement_date);
+        // The index has no counterparty, so any member that has lost its eligibility since may be that one.
+        let may_be_ineligible = |attempt: &Attempt| {
+            let mut members = self.ledger.network.member_records().zip(policy.eligibilities());
+            members.any(|((_, record), eligibility)| match eligibility.includes(date) {
+                true => record.status != Status::Active,
+                false => attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version),
+            })
+        };
+        let frees_id = |attempt: &Attempt| match attempt.state.get_refusal_reason() {
+            Some(reason) if !reason.is_transient() => Ok(true),
+            // Earlier releases wrote no row under the content tag, so other content would erase their refusal.
+            Some(_) if may_be_ineligible(attempt) => self
+                .ledger
+                .index_writer
+                .index()
+                .get_payment(attempt.content_tag)
+                .map(|row| row.is_some()),
+            _ => Ok(false),
+        };
+        match self.find_attempt(payment)? {
+            Some(other) if other.content_tag != payment.content_tag && frees_id(&other)? => {
+                let tags = payment.iter_content_tags(&self.keys);
+                let attempts = tags.map(|tag| self.find_transaction(tag, payment.payment.kind));
+                let attempts = attempts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+                let latest = attempts.max_by_key(|it| it.ordering.map_or(u64::MAX, |it| it.0));
+                Ok(latest.map(|attempt| Attempt { content_tag: payment.content_tag, ..attempt }))
+            }
+            attempt => Ok(attempt),
+        }
+    }
+
+    /// Decides the admission of `payment`, which has `index` in its request. The result of its latest
+    /// `attempt` takes precedence over any check against the present policy.
+    fn check_payment(
+        &self,
+        loaded: &LoadedPolicy,
+        index: usize,
+        payment: &TaggedPayment,
+        attempt: Option<Attempt>,
+    ) -> Result<CheckedPayment, Rejection> {
+        let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
+        let policy = loaded.compiled.policy();
+        let report = |state| Ok(CheckedPayment { state, is_queued: false, follows_refusal: false });
+        let refused = match attempt {
+            Some(other) if other.content_tag != payment.content_tag => {
+                return Err(Rejection::Conflict(index));
+            }
+            // No response shows the verdicts of a statement's parts.
+            Some(known)
+                if kind != TransactionKind::Payment && known.state.get_position().is_some() =>
+            {
+                return report(known.state);
+            }
+            Some(known) if known.state.get_refusal_reason().is_none() => {
+                return report(known.filter_state(self).map_err(Rejection::NotReady)?);
+            }
+            attempt => attempt.filter(Attempt::is_refused),
+        };
+        let calendar = &self.ledger.calendar;
+        let is_early = |filing: &Filing| (1..filing.first_position).contains(&payment.as_of);
+        let admission = match calendar.check_admission(kind, date) {
+            // The window moves, so only the ledger's record of this refusal makes it final.
+            Err(BarReason::DateOutsideWindow) if kind == TransactionKind::Payment => Ok(()),
+            Err(reason) => Err(reason),
+            Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
+                Err(BarReason::TotalsNotFixed)
+            }
+            Ok(()) if payment.has_removed_member(&self.ledger.network) => {
+                Err(BarReason::MemberNotEligible)
+            }
+            Ok(()) => {
+                policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
+            }
+        };
+        match (refused.filter(|it| !it.is_ordered_before(payment.as_of)), admission) {
+            (None, _) if payment.is_repetition_only => Err(Rejection::Invalid(index)),
+            (_, Err(reason)) => report(PaymentState::Refused(reason.into())),
+            (Some(outcome), Ok(())) => report(outcome.state),
+            (None, Ok(())) => {
+                let (state, follows_refusal) = (PaymentState::Pending, refused.is_some());
+                Ok(CheckedPayment { state, is_queued: true, follows_refusal })
+            }
+        }
+    }
+
+    /// Answers `payments` while no new one is admitted, for `reason`. An acceptance is final, so its
+    /// repetition needs neither the ledger nor the payment's shard.
+    pub(crate) fn check_repetitions(
+        &self,
+        payments: &[TaggedPayment],
+        reason: &'static str,
+    ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
+        let (mut checked, mut first_tags) = (Vec::new(), HashMap::new());
+        for (index, payment) in payments.iter().enumerate() {
+            let first_tag = *first_tags.entry(payment.id_tag).or_insert(payment.content_tag);
+            // A later revision can replace an accepted statement.
+            let is_final = |attempt: &Attempt| {
+                payment.payment.kind == TransactionKind::Payment
+                    && attempt.state.get_position().is_some()
+                    && (attempt.is_exclusive(self) || attempt.state.satisfies(Wait::Verdict))
+            };
+            match self.find_attempt(payment)?.filter(is_final) {
+                None => return Ok(Err(Rejection::NotReady(reason))),
+                Some(other)
+                    if other.content_tag != payment.content_tag
+                        || !payment.matches_content_tag(first_tag) =>
+                {
+                    return Ok(Err(Rejection::Conflict(index)));
+                }
+                Some(Attempt { state, .. }) => {
+                    checked.push(CheckedPayment {
+                        state,
+                        is_queued: false,
+                        follows_refusal: false,
+                    });
+                }
+            }
+        }
+        Ok(Ok(checked))
+    }
+
+    pub(crate) fn has_all_verdicts(
+        &self,
+        payments: &[TaggedPayment],
+    ) -> Result<bool, GatewayError> {
+        payments.iter().try_fold(true, |has_all, it| Ok(has_all && self.has_verdict(it.id_tag)?))
+    }
+
+    /// Admits `payments` as [`Self::check_payments`] has just decided.
+    pub(crate) fn admit_payments(
+        &mut self,
+        now_ms: u64,
+        payments: Vec<TaggedPayment>,
+        checked: Vec<CheckedPayment>,
+    ) -> Admission {
+        let id_tags = payments.iter().map(|payment| payment.id_tag).collect();
+        for (payment, &CheckedPayment { state, is_queued, .. }) in
+            payments.into_iter().zip(&checked)
+        {
+            if is_queued {
+                self.submissions.payments.pipeline.add_payment(now_ms, payment);
+            } else if state == PaymentState::Pending {
+                self.submissions.payments.pipeline.join_repetition(&payment);
+            } else if let Some(position) = state.get_position()
+                && !state.satisfies(Wait::Verdict)
+                && self.find_own_batch(position).is_none()
+            {
+                self.submissions.payments.watched.insert(position, payment.id_tag);
+            }
+        }
+        Admission {
+            revisions: Vec::new(),
+            id_tags,
+            states: checked.iter().map(|it| it.state).collect(),
+        }
+    }
+}

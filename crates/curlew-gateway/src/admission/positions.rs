@@ -1,0 +1,63 @@
+//! Queues the [placeholders](crate::submission::placeholders) that make the ledger assign a position.
+
+use std::fmt::Debug;
+
+use curlew_messages::shards::Shard;
+use curlew_rules::{Payment, PaymentKeys, TransactionKind};
+
+use crate::reads::lookup::FOREIGN_SHARD_REASON;
+use crate::submission::placeholders::{CURRENCY, NO_PAYMENT_DATE};
+use crate::{Gateway, MAX_PENDING_COUNT, Rejection, TaggedPayment};
+
+impl Gateway {
+    /// Has the ledger assign [`Self::next_position`], and returns the rejection of a request for statements
+    /// that waits for that.
+    pub(crate) fn request_position(&mut self, now_ms: u64) -> Rejection {
+        let placeholder = (!self.submissions.payments.pipeline.has_unordered_payments())
+            .then(|| self.tag_placeholder((self.ledger.nonce.0, self.next_position())));
+        self.order_placeholders(now_ms, Vec::from_iter(placeholder))
+    }
+
+    /// Queues `placeholders`, and returns the rejection of a request for statements that waits for them.
+    pub(crate) fn order_placeholders(
+        &mut self,
+        now_ms: u64,
+        placeholders: Vec<TaggedPayment>,
+    ) -> Rejection {
+        if let Err(reason) = self.check_admission(now_ms) {
+            return Rejection::NotReady(reason);
+        } else if !self.get_writable_shards().contains(Shard::STATEMENTS) {
+            return Rejection::NotReady(FOREIGN_SHARD_REASON);
+        } else if self.pending_count() + placeholders.len() > MAX_PENDING_COUNT {
+            return Rejection::Overloaded;
+        }
+        for placeholder in placeholders {
+            if self.submissions.payments.pipeline.get_content_tag(placeholder.id_tag).is_none() {
+                self.submissions.payments.pipeline.add_payment(now_ms, placeholder);
+            }
+        }
+        Rejection::PositionPending
+    }
+
+    /// Returns a placeholder in the shard of the statements. Its tags are a PRF of `name`.
+    pub(crate) fn tag_placeholder(&self, name: impl Debug) -> TaggedPayment {
+        let payment = Payment {
+            kind: TransactionKind::Payment,
+            member: self.ledger.member,
+            counterparty: self.ledger.member,
+            amount: 0,
+            currency: CURRENCY,
+            settlement_date: NO_PAYMENT_DATE,
+            screening_keys: PaymentKeys::default(),
+            id_digest: None,
+        };
+        let tag_payment = |counter: u64| {
+            // No valid payment id has a control character.
+            let payment_id = format!("\0{name:?}\0{counter}");
+            TaggedPayment::new(&self.ledger.network, &self.keys, &payment_id, payment.clone())
+        };
+        ((0..).map(tag_payment))
+            .find(|it| it.get_shard() == Shard::STATEMENTS)
+            .expect("the range is unbounded")
+    }
+}

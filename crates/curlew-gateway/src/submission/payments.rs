@@ -1,0 +1,114 @@
+//! The states of a member's payments, and the changes to publish.
+
+use curlew_api::{PaymentState, RequestTime};
+use curlew_follower::stages::Stage;
+use curlew_indexer::Change;
+use curlew_messages::entry::{Tag, TransactionRecord};
+use curlew_messages::maintenance::day::{BarReason, Calendar};
+use curlew_rules::{Currency, SettlementDate, TransactionKind};
+use foldhash::HashMap;
+
+use super::own_batch::OwnBatch;
+use super::pipeline::Pipeline;
+use super::placeholders::{NO_PAYMENT_DATE, explain_placeholder};
+use crate::{Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
+
+/// The member's payments and the changes of their states.
+#[derive(Default)]
+pub(crate) struct Payments {
+    pub(crate) pipeline: Pipeline,
+    /// Payments of other processes whose verdicts a client waits for, by position.
+    pub(crate) watched: HashMap<u64, Tag>,
+    /// By statement, the latest time at which the member may have repeated the current revision, or was refused as early.
+    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
+    /// By position, the acceptances of own payments that are reported as pending until they have a verdict or
+    /// are [flushed](crate::verdict_durability::acceptance_relay).
+    pub(crate) unreported_acceptances: HashMap<u64, (Tag, PaymentState)>,
+    pub(crate) updates: Vec<(Tag, PaymentState)>,
+    pub(crate) statistics: GatewayStatistics,
+}
+
+impl Payments {
+    /// Reports the acceptance at `position`, if it is unreported.
+    pub(crate) fn release_acceptance(&mut self, position: u64) {
+        self.updates.extend(self.unreported_acceptances.remove(&position));
+    }
+
+    /// Handles changed transactions; `own_batch` is present if this process dealt them.
+    pub(crate) fn apply_change(
+        &mut self,
+        now_ms: u64,
+        calendar: &Calendar,
+        Change { record, indices }: Change<'_>,
+        own_batch: Option<&OwnBatch>,
+    ) {
+        for index in indices.iter() {
+            let position = record.first_position + index as u64;
+            let Some(own_batch) = own_batch else {
+                let id_tag = self.watched.remove(&position);
+                self.updates.extend(id_tag.map(|id_tag| (id_tag, record.get_state(position))));
+                continue;
+            };
+            let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
+            let state = explain_placeholder(record.get_state(position));
+            let state = state
+                .explain_refusal(|| calendar.check_admission(terms.kind, terms.settlement_date));
+            self.release_acceptance(position);
+            let is_superseded = || self.pipeline.is_superseded(id_tag, position);
+            match state {
+                PaymentState::Accepted { outcome: None, .. } => {
+                    self.statistics.accepted_count += 1;
+                    self.pipeline.remove_payment(id_tag);
+                    if terms.kind == TransactionKind::Payment {
+                        self.unreported_acceptances.insert(position, (id_tag, state));
+                        continue;
+                    }
+                }
+                PaymentState::Accepted { .. } => {
+                    self.statistics.verdict_count += 1;
+                    self.pipeline.stage_times.record(Stage::Audit, 1, now_ms - own_batch.dealt_ms);
+                    let latency_ms = now_ms - own_batch.admission_times_ms[index];
+                    self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
+                }
+                PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
+                PaymentState::Refused(reason) if !reason.is_transient() && !is_superseded() => {
+                    self.statistics.refused_count +=
+                        u64::from(terms.settlement_date != NO_PAYMENT_DATE);
+                    self.pipeline.remove_payment(id_tag);
+                }
+                PaymentState::Pending | PaymentState::Refused(_) => {
+                    self.statistics.refused_count += 1;
+                    let is_counted = !record.is_orphaned && !is_superseded();
+                    if self.pipeline.retry_payment(id_tag, is_counted) {
+                        continue;
+                    }
+                }
+            }
+            self.updates.push((id_tag, state));
+        }
+    }
+}
+
+impl Gateway {
+    /// Writes the index, and then publishes the updates that it shows, if they are due.
+    pub(crate) fn publish_due_updates(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        for id_tag in self.submissions.payments.pipeline.remove_ineligible_payments() {
+            let state = PaymentState::Refused(BarReason::MemberNotEligible.into());
+            self.submissions.payments.updates.push((id_tag, state));
+            // The refusal frees the payment id, so it must precede the next admission.
+            self.submissions.publication_due_ms = 0;
+        }
+        if !self.submissions.payments.updates.is_empty()
+            && now_ms >= self.submissions.publication_due_ms
+        {
+            self.submissions.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
+            if self.ledger.index_writer.has_changes() {
+                self.ledger.index_writer.write_changes()?;
+            }
+            self.submissions.payments.statistics.publication_count += 1;
+            let updates = std::mem::take(&mut self.submissions.payments.updates);
+            self.route_updates(updates);
+        }
+        Ok(())
+    }
+}
