@@ -24,6 +24,13 @@ pub fn read_limits(
 fn read_rows(source: Source, directory: &MemberDirectory) -> Result<Vec<LimitRow>, InputError> {
     let header = Header::find(&source, &COLUMNS)?;
     let indices = header.get_indices(COLUMNS)?;
+    if let Some((_, title)) = header.list_other_columns(&indices).first() {
+        let cause = format!(
+            "the column is unknown, so it would not be enforced; expected only {}",
+            COLUMNS.join(", ")
+        );
+        return Err(InputError::new(cause).with_line(header.line).with_field(title));
+    }
     let mut amounts = AmountReader::new(header.separator);
     header.sample_rows(&source, |row| {
         indices[3..].iter().for_each(|&index| amounts.observe_cell(row.get(index)));

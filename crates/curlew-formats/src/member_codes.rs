@@ -17,12 +17,32 @@ const CODE_COLUMNS: [&str; 4] = ["identifier", "bic", "routing_number", "lei"];
 /// Another column with one of these words in its title holds codes.
 const CODE_WORDS: [&str; 8] = ["bic", "bicfi", "swift", "lei", "aba", "routing", "rtn", "mmb"];
 
+/// Another column with one of these words in its title restricts when a row applies.
+const CONDITION_WORDS: [&str; 13] = [
+    "valid",
+    "effective",
+    "from",
+    "until",
+    "start",
+    "end",
+    "expiry",
+    "expires",
+    "status",
+    "active",
+    "enabled",
+    "currency",
+    "priority",
+];
+
 /// A shorter cell above the header is part of a title.
 const MIN_CODE_LENGTH: usize = 5;
 
 /// Maps BICs, routing numbers and LEIs to member names.
 #[derive(Clone, Debug, Default)]
-pub struct MemberCodes(HashMap<String, String>);
+pub struct MemberCodes {
+    members_by_code: HashMap<String, String>,
+    ignored_columns: Vec<(usize, String)>,
+}
 
 /// Reads a table with a `member` column and any of `identifier`, `bic`, `routing_number` and `lei`.
 pub fn read_member_codes(path: impl AsRef<Path>) -> Result<MemberCodes, InputError> {
@@ -34,12 +54,21 @@ impl MemberCodes {
     /// no row of their own.
     pub fn get_member(&self, code: &str) -> Option<&str> {
         let code = normalize_code(code);
-        self.0.get(&code).or_else(|| self.0.get(get_institution_bic(&code)?)).map(String::as_str)
+        self.members_by_code
+            .get(&code)
+            .or_else(|| self.members_by_code.get(get_institution_bic(&code)?))
+            .map(String::as_str)
+    }
+
+    /// Returns the titles of the columns that are not read.
+    pub fn iter_ignored_columns(&self) -> impl Iterator<Item = &str> {
+        self.ignored_columns.iter().map(|(_, title)| title.as_str())
     }
 
     /// Whether `member` has a BIC, and all of its BICs are of `country`.
     pub(crate) fn has_only_country(&self, member: &str, country: &str) -> bool {
-        let codes = self.0.iter().filter(|(_, owner)| owner.eq_ignore_ascii_case(member));
+        let codes =
+            self.members_by_code.iter().filter(|(_, owner)| owner.eq_ignore_ascii_case(member));
         let mut bics = codes.filter_map(|(code, _)| get_institution_bic(code)).peekable();
         bics.peek().is_some() && bics.all(|bic| bic[4..6].eq_ignore_ascii_case(country))
     }
@@ -53,9 +82,15 @@ impl MemberCodes {
             })?;
         let [member_index] = header.get_indices(["member"])?;
         let code_indices = header.get_indices(CODE_COLUMNS)?;
-        let mut ignored_columns = Vec::from_iter(header.titles.iter().cloned().enumerate());
-        ignored_columns
-            .retain(|(index, _)| *index != member_index && !code_indices.contains(index));
+        let ignored_columns =
+            header.list_other_columns(&[&code_indices[..], &[member_index]].concat());
+        if let Some((_, title)) =
+            ignored_columns.iter().find(|(_, title)| has_title_word(title, &CONDITION_WORDS))
+        {
+            let cause = "the column seems to be a condition, but every row always applies; remove \
+                the column, and the rows that should not apply";
+            return Err(InputError::new(cause).with_line(header.line).with_field(title));
+        }
         let mut table = Table::with_record_predicate(source, header, |row| {
             !row.get(member_index).is_empty()
                 && code_indices.iter().any(|&index| resembles_code(row.get(index)))
@@ -66,10 +101,10 @@ impl MemberCodes {
             codes.add_row(row, member_index, code_indices)
         };
         while table.read_row(&mut add_row)?.is_some() {}
-        if codes.0.is_empty() {
+        if codes.members_by_code.is_empty() {
             return Err(InputError::new("the file has a header and no codes"));
         }
-        Ok(codes)
+        Ok(Self { ignored_columns, ..codes })
     }
 
     fn add_row(
@@ -88,7 +123,8 @@ impl MemberCodes {
             }
             let code =
                 parse_code(field, row.get(index)).map_err(|error| error.with_field(field))?;
-            let owner = self.0.entry(code.clone()).or_insert_with(|| member.to_owned());
+            let owner =
+                self.members_by_code.entry(code.clone()).or_insert_with(|| member.to_owned());
             if !owner.eq_ignore_ascii_case(member) {
                 let cause = format!("{code} already belongs to member {owner}");
                 return Err(InputError::new(cause).with_field(field));

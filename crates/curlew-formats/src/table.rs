@@ -87,6 +87,14 @@ impl Header {
         Ok(indices)
     }
 
+    /// Returns the index and the title of each titled column that is not among `known_indices`.
+    pub(crate) fn list_other_columns(&self, known_indices: &[usize]) -> Vec<(usize, String)> {
+        let columns = self.titles.iter().cloned().enumerate();
+        columns
+            .filter(|(index, title)| !title.is_empty() && !known_indices.contains(index))
+            .collect()
+    }
+
     /// Calls `inspect` with the data rows in the prefix of `source`.
     pub(crate) fn sample_rows(&self, source: &Source, mut inspect: impl FnMut(Row)) {
         let mut rows = RowReader::new(source.prefix(), self.separator);

@@ -57,3 +57,17 @@ fn limits_are_sampled_like_amounts_and_none_is_taken_for_a_title() {
     assert_eq!(read_text(format!("{header}\n{row}")).unwrap()[0].transaction_limit, 100_000);
     assert_error(read_text(format!("{row}\n{header}\n{row}")), "line 1: a data row precedes");
 }
+
+#[test]
+fn unknown_column_is_an_error_that_names_it() {
+    let header = "member,counterparty,currency,transaction_limit,daily_limit";
+    let directory = MemberDirectory::new(["m01"]).unwrap();
+    let read_text = |text: String| read_limits(write_file(text), &directory);
+    for (title, cell) in [("monthly_limit", "5"), ("Valid Until", "2027-01-08"), ("note", "")] {
+        let expected = format!("line 1: {title}: the column is unknown");
+        assert_error(read_text(format!("{header},{title}\n*,*,EUR,1,2,{cell}")), &expected);
+        assert_error(read_text(format!("{title},{header}\n{cell},*,*,EUR,1,2")), &expected);
+    }
+    // Row numbers and trailing separators have no title.
+    assert_eq!(read_text(format!(",{header},,\n0,*,*,EUR,1,2,,")).unwrap().len(), 1);
+}

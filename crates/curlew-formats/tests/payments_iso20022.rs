@@ -422,3 +422,14 @@ fn origin_has_the_record_that_an_earlier_release_read() {
     assert_eq!(former.payment_id, "MSG/7/NOTPROVIDED//2");
     assert_eq!(former.creditor_name.as_deref(), Some("NOTPROVIDED"));
 }
+
+#[test]
+fn no_column_of_a_member_directory_is_ignored_silently() {
+    let read_column = |title| {
+        curlew_formats::read_member_codes(write_file(format!("member,bic,{title}\nm01,ALFADEFF,x")))
+    };
+    for title in ["valid_until", "Status", "isActive", "currency"] {
+        assert_error(read_column(title), &format!("line 1: {title}: the column seems to be a"));
+    }
+    assert!(read_column("bank name").unwrap().iter_ignored_columns().eq(["bank name"]));
+}

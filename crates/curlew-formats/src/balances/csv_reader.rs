@@ -26,10 +26,8 @@ pub(super) fn read_rows(
 ) -> Result<Vec<IgnoredColumn>, InputError> {
     let header = Header::find(&source, &BALANCE_COLUMNS)?;
     let indices = header.get_indices(BALANCE_COLUMNS)?;
-    let titles = header.titles.iter().enumerate();
-    let ignored_columns = titles
-        .filter(|(index, title)| !title.is_empty() && !indices.contains(index))
-        .map(|(index, title)| Ok((index, IgnoredColumn::new(title)?)));
+    let ignored_columns = (header.list_other_columns(&indices).into_iter())
+        .map(|(index, title)| Ok((index, IgnoredColumn::new(&title)?)));
     let mut ignored_columns = (ignored_columns.collect::<Result<Vec<_>, InputError>>())
         .map_err(|error| error.with_line(header.line))?;
     let (mut amounts, mut dates) = (AmountReader::new(header.separator), DateReader::default());

@@ -160,6 +160,11 @@ impl PaymentFileArguments {
     /// Opens the file.
     pub fn open_file(&self) -> anyhow::Result<PaymentFile> {
         let member_codes = self.member_codes.as_ref().map(read_member_codes).transpose()?;
+        for (codes, path) in member_codes.iter().zip(&self.member_codes) {
+            for title in codes.iter_ignored_columns() {
+                print_notice!("warning: {}: column {title:?} is ignored", path.display());
+            }
+        }
         PaymentFile::open(&self.file, PaymentOptions { member_codes })
     }
 }
