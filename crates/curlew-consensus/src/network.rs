@@ -247,7 +247,7 @@ fn create_upgrader(signer: ed25519::PrivateKey) -> impl Upgrader<PublicKey = Pee
 fn configure_network<U: Upgrader>(config: &Config, upgrader: U) -> lookup::Config<U> {
     let recommended = lookup::Config::recommended(
         upgrader,
-        &Digest::compute("consensus/network/3", config.network_id).0,
+        &Digest::compute("consensus/network/4", config.network_id).0,
         config.listen_address,
         NZUsize!(MAX_TRACKED_NODE_COUNT),
         MAX_MESSAGE_BYTES as u32,

@@ -121,7 +121,7 @@ impl HolderReader<'_> {
             corrupt.chain([expired]).filter(|it| !it.is_empty()).flat_map(list_ranges).collect();
         let first_key = later_heights.start.to_be_bytes();
         let written_off = (self.index.scan_rows(Table::WrittenOffRanges, &first_key))
-            .filter(|_| self.network.has_revised_rules());
+            .filter(|_| self.network.protocol().has_extended_write_offs);
         for moved in self.index.scan_rows(Table::MovedRanges, &first_key).chain(written_off) {
             let MovedRanges(moved) = moved?;
             changed.extend(moved.into_iter().filter(|&index| index < total.range_count));

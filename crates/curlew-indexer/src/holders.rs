@@ -396,7 +396,7 @@ impl<'a> HolderReader<'a> {
                 };
                 // The tallies of earlier segments count written-off payments, and never change.
                 let missing = match batch.written_off.contains(index) {
-                    true if self.network.has_revised_rules() => Missing::AllSeats,
+                    true if self.network.protocol().has_extended_write_offs => Missing::AllSeats,
                     _ if !batch.is_closed => Missing::UnknownSeat,
                     _ => Missing::Seat(missing),
                 };

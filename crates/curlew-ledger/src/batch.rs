@@ -52,7 +52,7 @@ pub(crate) struct OpenBatch {
     announced_verdicts: IndexSet,
     has_new_vote: bool,
     /// The transactions that each witness has reported in place of a seal.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     reported_receipts: BTreeMap<FirmId, IndexSet>,
 }
 

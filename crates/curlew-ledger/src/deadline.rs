@@ -37,7 +37,7 @@ impl State {
         self.batches.get_mut(&report.batch).is_some_and(|batch| {
             let age_ms = self.now.confirmed_ms - batch.ordered_at.confirmed_ms;
             let min_age_ms = RECEIPT_TIMEOUT_FACTOR * timeout_ms;
-            network.has_revised_rules()
+            network.protocol().has_receipt_reports
                 && age_ms >= min_age_ms
                 && batch.apply_receipt_report(report, age_ms >= min_age_ms + SEAL_TIMEOUT_MS)
         })
@@ -60,7 +60,8 @@ impl State {
         let sealed = self.unclosed.iter().copied().filter(|batch| self.batches[batch].is_sealed());
         let mut byte_count = 0;
         let has_capacity = |first_position: &u64| {
-            let has_capacity = byte_count < MAX_EXPIRED_BYTES || !network.has_revised_rules();
+            let has_capacity =
+                byte_count < MAX_EXPIRED_BYTES || !network.protocol().bounds_result_size;
             byte_count += self.batches[first_position].get_max_event_bytes();
             has_capacity
         };

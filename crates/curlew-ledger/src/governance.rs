@@ -78,7 +78,7 @@ pub(crate) struct Governance {
     change_times_ms: VecDeque<u64>,
     /// Whether the last block added or removed a member.
     pub(crate) has_outdated_members: bool,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     changes: Changes,
     /// The versions that the block in execution has put in force, with their approvers.
     #[serde(skip)]
@@ -111,7 +111,9 @@ impl Governance {
         self.changes.keep_leavers_rows(&policy, id.version);
         let count_leavers =
             |it: &Policy| it.eligibilities().iter().filter(|it| it.is_removed).count();
-        if network.has_revised_rules() && count_leavers(&policy) > count_leavers(&previous) {
+        if network.protocol().has_approval_requests
+            && count_leavers(&policy) > count_leavers(&previous)
+        {
             // The same file now gives limits with the leaver's rows, and so another digest.
             self.changes.unrecorded_parts.insert(PolicyPart::Limits, (id.version - 1, now));
         }
@@ -144,7 +146,7 @@ impl Governance {
         if proposal.policy.version != self.policy().map_or(1, |(current, _)| current.version + 1) {
             return;
         }
-        if network.has_revised_rules() {
+        if network.protocol().has_approval_requests {
             return self.apply_upload(network, now, proposal);
         }
         let PolicyProposal { firm, revision, policy, chunk } = proposal;

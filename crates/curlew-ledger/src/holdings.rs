@@ -88,7 +88,7 @@ impl State {
         network: &Network,
         events: &[MaintenanceEvent],
     ) -> Option<MaintenanceEvent> {
-        if !network.has_revised_rules() {
+        if !network.protocol().tracks_holdings {
             return None;
         }
         // In an upgraded network, the first event tells the stores where the count starts.

@@ -28,6 +28,7 @@ mod result_budget;
 mod segments;
 pub mod server;
 mod settlement;
+mod snapshot;
 mod suspension;
 mod tally;
 mod upgrade;
@@ -42,12 +43,11 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::block::{BlockResult, Event, Header, PolicyAdoption, PolicyId};
-use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::maintenance::{Proposal, Status};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
-use curlew_messages::{FirmId, LaneDraws, Network};
+use curlew_messages::{FirmId, LaneDraws, Network, ProtocolVersion};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +106,7 @@ struct State {
     outdated_epoch: u64,
     maintenance: Maintenance,
     segments: Segments,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     share_counts: ShareCounts,
 }
 
@@ -118,18 +118,6 @@ impl State {
     }
 }
 
-impl Stored<'_> for State {
-    const FORMAT_VERSION: u8 = 3;
-
-    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
-        codec::omit_added_fields(|| match version {
-            1 => Some(codec::decode_idle::<version_1::State>(record).map(Self::from)),
-            2 => Some(codec::decode(record)),
-            _ => None,
-        })
-    }
-}
-
 /// The state machine. Calls alternate between [`Self::execute`] and [`Self::apply_beacon`].
 pub struct Ledger {
     network: Arc<Network>,
@@ -137,6 +125,8 @@ pub struct Ledger {
     /// The entries of the latest proposal, each with its body if it is well formed and signed.
     prepared: Vec<(Bytes, Option<EntryBody>)>,
     release_attestations: BTreeMap<FirmId, ReleaseAttestation>,
+    /// The version of `state`, from the block that starts a later one until its beacon.
+    unmigrated_version: Option<ProtocolVersion>,
 }
 
 impl Ledger {
@@ -161,7 +151,13 @@ impl Ledger {
             segments: Segments::default(),
             share_counts: ShareCounts::default(),
         };
-        Self { network, state, prepared: Vec::new(), release_attestations: BTreeMap::new() }
+        Self {
+            network,
+            state,
+            prepared: Vec::new(),
+            release_attestations: BTreeMap::new(),
+            unmigrated_version: None,
+        }
     }
 
     /// Authenticates the `entries` of a block that may be executed next. It changes no result: it
@@ -184,8 +180,8 @@ impl Ledger {
         *now = clock.advance(&self.network, *now, block.height, block.elapsed_ms);
         self.state.proposals.insert(block.proposer, self.state.now);
         self.state.governance.update_members(&self.network, self.state.now);
-        let has_revised_rules = self.network.has_revised_rules();
-        if has_revised_rules {
+        let has_approval_requests = self.network.protocol().has_approval_requests;
+        if has_approval_requests {
             self.state.governance.advance(&self.network, self.state.now);
         }
 
@@ -236,14 +232,14 @@ impl Ledger {
                 Some(EntryBody::Liveness(report)) => liveness_reports.push(report),
                 Some(EntryBody::Post(post)) => maintenance_entries.posts.push(post),
                 Some(EntryBody::ApprovalRequest(request)) => match &request.proposal {
-                    _ if !has_revised_rules => {}
+                    _ if !has_approval_requests => {}
                     Proposal::Motion(_) => maintenance_entries.requests.push(request),
                     Proposal::Policy(parts) => {
                         let State { governance, now, .. } = &mut self.state;
                         governance.apply_request(&self.network, *now, &request, parts);
                     }
                 },
-                Some(EntryBody::Approval(approval)) if has_revised_rules => {
+                Some(EntryBody::Approval(approval)) if has_approval_requests => {
                     maintenance_entries.requests.push(approval.into());
                 }
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
@@ -252,12 +248,13 @@ impl Ledger {
                 }
                 Some(EntryBody::ClockReading(reading)) => maintenance_entries
                     .times
-                    .extend(self.network.has_revised_rules().then_some(reading)),
+                    .extend(self.network.protocol().has_clock_readings.then_some(reading)),
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
                 Some(EntryBody::HistoryReport(report)) => {
                     self.state.maintenance.history_queries.apply_report(&self.network, report)
                 }
-                Some(EntryBody::Activation(activation)) => activations.push(activation),
+                Some(EntryBody::ActivationV3(it)) => activations.push((ProtocolVersion::V3, it)),
+                Some(EntryBody::Activation(version, it)) => activations.push((version, it)),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
@@ -286,7 +283,7 @@ impl Ledger {
         events.extend(settlements);
         let State { segments, maintenance, now, .. } = &mut self.state;
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
-        activations.into_iter().for_each(|activation| self.apply_activation(activation));
+        activations.into_iter().for_each(|(version, it)| self.apply_activation(version, it));
         BlockResult { header: self.create_header(previous_maintenance_height), events }
     }
 
@@ -318,6 +315,7 @@ impl Ledger {
         for (batch, assignment) in self.state.batches.values_mut().rev().zip(assignments) {
             batch.assign(assignment, witnesses.clone());
         }
+        self.migrate_state();
     }
 
     /// Whether the state changes with time alone, so that blocks are needed even without entries.
@@ -341,20 +339,6 @@ impl Ledger {
     /// The policy in force and its encoded content.
     pub fn policy(&self) -> Option<(PolicyId, &Bytes)> {
         self.state.governance.policy()
-    }
-
-    /// Encodes the state. Its size depends on the unsettled batches, not on the history.
-    pub fn to_snapshot(&self) -> Vec<u8> {
-        self.state.to_stored()
-    }
-
-    /// Replaces the state with the output of [`Self::to_snapshot`].
-    pub fn restore_snapshot(&mut self, snapshot: &[u8]) -> Result<(), DecodeError> {
-        let state = State::from_stored(snapshot)?;
-        let network = self.network.to_genesis_version().apply_changes(&state.roster_changes.0);
-        self.set_network(network.map_err(|_| postcard::Error::SerdeDeCustom)?);
-        self.state = state;
-        Ok(())
     }
 
     fn get_member(&mut self, member: MemberId) -> &mut MemberState {

@@ -32,7 +32,7 @@ pub(crate) struct ReportedBatches {
 impl ReportedBatches {
     pub(crate) fn new(network: &Network) -> Self {
         let remaining_bytes =
-            if network.has_revised_rules() { MAX_REPORTED_BYTES } else { usize::MAX };
+            if network.protocol().bounds_result_size { MAX_REPORTED_BYTES } else { usize::MAX };
         Self { remaining_bytes, ..Self::default() }
     }
 
@@ -70,7 +70,7 @@ impl Ledger {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
                 reported.update_batch(acknowledgement.batch, batch, |it| {
                     it.apply_acknowledgement(report.auditor, acknowledgement);
-                    if self.network.has_revised_rules() {
+                    if self.network.protocol().has_receipt_reports {
                         it.verifications
                             .record_acknowledgement_height(report.auditor, report.height);
                     }
@@ -103,7 +103,7 @@ impl Ledger {
         signed: &SignedVote,
         reported: &mut ReportedBatches,
     ) {
-        if self.network.has_revised_rules()
+        if self.network.protocol().has_receipt_reports
             && let Some(batch) = self.state.batches.get_mut(&signed.vote.batch)
         {
             reported.update_batch(signed.vote.batch, batch, |it| {
@@ -134,7 +134,7 @@ impl Ledger {
     ) {
         let expired_batches = self.state.expire_batches(&self.network);
         changed_batches.extend(&expired_batches);
-        if self.network.has_revised_rules() {
+        if self.network.protocol().has_receipt_reports {
             // No auditor need report on a batch that is wholly barred.
             let is_barred = |it: &&u64| self.state.batches[it].verifications.admitted.is_empty();
             changed_batches

@@ -40,7 +40,7 @@ impl State {
     pub(crate) fn settle_batch(&mut self, network: &Network, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
         self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
-        if network.has_revised_rules() {
+        if network.protocol().tracks_holdings {
             let positions = first_position..first_position + batch.size as u64;
             let generation = batch.ordered_at.height;
             let shares =

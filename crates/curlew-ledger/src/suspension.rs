@@ -69,7 +69,7 @@ pub(crate) struct Suspensions {
     states: Vec<AuditorState>,
     pub(crate) observers: Arc<Observers>,
     /// The source of the other fields while the blocks can be those of release 0.1.0.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     version_1: Option<version_1::Suspensions>,
 }
 

@@ -46,17 +46,17 @@ pub(crate) struct Verifications {
     /// Once a candidate has a stored transaction, it is the only one.
     candidates: Vec<Candidate>,
     /// By holder, the block that recorded the loss of its shares. It still counts as a verifier.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(crate) lost_holders: BTreeMap<AuditorId, u64>,
     /// The transactions for which those holders' acknowledgements count, because they were accepted or
     /// receipted before the loss was known.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(crate) irrevocable: IndexSet,
     /// The witnesses that have introduced a root.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     reporting_witnesses: BTreeSet<FirmId>,
     /// By holder, the lowest height in its reports that acknowledge the batch.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     acknowledgement_heights: BTreeMap<AuditorId, u64>,
 }
 

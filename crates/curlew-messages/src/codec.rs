@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use curlew_crypto::Digest;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::protocol::ProtocolVersion;
 
 /// Bounds the encodings that are made for every transaction, such as its leaf and its index row.
 const SHORT_LENGTH: usize = 64;
@@ -82,25 +84,53 @@ pub fn decode_idle<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeE
 }
 
 thread_local! {
-    /// Whether the thread is inside [`omit_added_fields`].
-    static OMITS_ADDED_FIELDS: Cell<bool> = const { Cell::new(false) };
+    /// The version whose fields the thread encodes and decodes.
+    static FIELD_VERSION: Cell<ProtocolVersion> = const { Cell::new(ProtocolVersion::LATEST) };
 }
 
-/// For `#[serde(deserialize_with)]`: a field that the records of releases 0.1.0 and 0.2.0 lack. Inside
-/// [`omit_added_fields`] it reads no byte, and has its default value.
-pub fn deserialize_added<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    source: D,
-) -> Result<T, D::Error> {
-    if OMITS_ADDED_FIELDS.get() { Ok(T::default()) } else { T::deserialize(source) }
-}
-
-/// Runs `decode` on a record that has none of the fields with [`deserialize_added`].
-pub fn omit_added_fields<T>(decode: impl FnOnce() -> T) -> T {
-    let previous = OMITS_ADDED_FIELDS.replace(true);
-    let value = decode();
-    OMITS_ADDED_FIELDS.set(previous);
+/// Runs `operation`, which encodes or decodes a record that has only the fields of `version`.
+pub fn with_fields_of<T>(version: ProtocolVersion, operation: impl FnOnce() -> T) -> T {
+    let previous = FIELD_VERSION.replace(version);
+    let value = operation();
+    FIELD_VERSION.set(previous);
     value
 }
+
+/// Defines a module for `#[serde(with)]` on the fields that `$version` adds to stored records.
+macro_rules! define_since_module {
+    ($name:ident, $version:ident) => {
+        #[doc = concat!("For `#[serde(with)]`: a field that [`ProtocolVersion::", stringify!($version), "`] adds.")]
+        ///
+        /// Inside [`with_fields_of`] an earlier version, it takes no byte and decodes as its default.
+        pub mod $name {
+            use super::*;
+
+            /// Writes `value`, or nothing.
+            pub fn serialize<S: Serializer>(
+                value: &impl Serialize,
+                sink: S,
+            ) -> Result<S::Ok, S::Error> {
+                match FIELD_VERSION.get() >= ProtocolVersion::$version {
+                    true => value.serialize(sink),
+                    false => sink.serialize_unit(),
+                }
+            }
+
+            /// Reads the value, or nothing.
+            pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+                source: D,
+            ) -> Result<T, D::Error> {
+                match FIELD_VERSION.get() >= ProtocolVersion::$version {
+                    true => T::deserialize(source),
+                    false => Ok(T::default()),
+                }
+            }
+        }
+    };
+}
+
+define_since_module!(since_v3, V3);
+define_since_module!(since_v4, V4);
 
 /// Hashes the encoding of `value` in `domain`.
 pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
@@ -171,12 +201,19 @@ mod tests {
     }
 
     #[test]
-    fn added_field_has_its_default_only_in_an_earlier_record() {
-        #[derive(Debug, PartialEq, Deserialize)]
-        struct Record(u8, #[serde(deserialize_with = "deserialize_added")] u8, u8);
+    fn record_of_a_version_has_no_later_field() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Record(#[serde(with = "since_v4")] u8, #[serde(with = "since_v3")] u8, u8);
 
-        assert_eq!(omit_added_fields(|| decode(&[1, 3])), Ok(Record(1, 0, 3)));
-        assert_eq!(decode(&[1, 2, 3]), Ok(Record(1, 2, 3)));
+        for (version, bytes, expected) in [
+            (ProtocolVersion::V2, &[2][..], Record(0, 0, 2)),
+            (ProtocolVersion::V3, &[3, 2], Record(0, 3, 2)),
+            (ProtocolVersion::V4, &[4, 3, 2], Record(4, 3, 2)),
+        ] {
+            assert_eq!(with_fields_of(version, || encode(&Record(4, 3, 2))), bytes);
+            assert_eq!(with_fields_of(version, || decode(bytes)), Ok(expected));
+        }
+        assert_eq!(encode(&Record(4, 3, 2)), [4, 3, 2]);
     }
 
     #[test]

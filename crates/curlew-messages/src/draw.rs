@@ -69,7 +69,7 @@ pub struct Assignment {
     /// The lane's auditor of each firm. Those outside a committee are its substitutes.
     pub lane_auditors: Vec<AuditorId>,
     /// [`requires_all_seats`] at the roster of the ordering block.
-    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    #[serde(with = "crate::codec::since_v3")]
     pub requires_all_seats: bool,
 }
 

@@ -12,6 +12,7 @@ use crate::history_query::HistoryReport;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::{ClockReading, TimeAttestation};
 use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
+use crate::protocol::ProtocolVersion;
 use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
@@ -173,8 +174,8 @@ pub enum EntryBody {
     SegmentReport(Box<SegmentReport>),
     /// From a ledger node.
     Liveness(LivenessReport),
-    /// From a ledger node.
-    Activation(Activation),
+    /// From a ledger node of release 0.3.0, for [`ProtocolVersion::V3`].
+    ActivationV3(Activation),
     /// From a ledger node.
     ReceiptReport(ReceiptReport),
     /// One vote of an auditor's report, which a gateway or another holder submits.
@@ -185,6 +186,8 @@ pub enum EntryBody {
     ClockReading(ClockReading),
     /// From a ledger node.
     HistoryReport(HistoryReport),
+    /// From a ledger node.
+    Activation(ProtocolVersion, Activation),
 }
 
 impl EntryBody {
@@ -203,7 +206,9 @@ impl EntryBody {
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::HistoryReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
-            Self::Activation(activation) => NodeId::Ledger(activation.firm),
+            Self::ActivationV3(activation) | Self::Activation(_, activation) => {
+                NodeId::Ledger(activation.firm)
+            }
             Self::RelayedVote(signed) => NodeId::Auditor(signed.auditor),
             Self::ClockReading(reading) => NodeId::Ledger(reading.attestation.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
@@ -304,7 +309,7 @@ impl Entry {
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
             body => match body.author() {
-                NodeId::Ledger(firm) if network.has_revised_rules() => {
+                NodeId::Ledger(firm) if network.protocol().keeps_ledger_key_until_epoch => {
                     network.get_serving_ledger_key(firm)
                 }
                 author => network.get_public_key(author),

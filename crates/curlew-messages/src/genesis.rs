@@ -6,12 +6,12 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, PublicKey};
 use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
 use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting};
+use crate::{ProtocolVersion, codec};
 
-/// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`]. Versions 1
-/// and 2 start without the [revised rules](crate::Network::has_revised_rules).
-pub const GENESIS_VERSION: u32 = 3;
+/// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`]. From 2 on, it
+/// is the network's first [`ProtocolVersion`].
+pub const GENESIS_VERSION: u32 = ProtocolVersion::LATEST as u32;
 /// The most audit firms that a network can have.
 pub const MAX_FIRM_COUNT: usize = 32;
 /// The most auditors that a network can have, retired ones included.

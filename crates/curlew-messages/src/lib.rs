@@ -24,6 +24,7 @@ pub mod maintenance;
 pub mod message;
 mod network;
 pub mod policy_upload;
+pub mod protocol;
 pub mod relay;
 pub mod report;
 pub mod roster;
@@ -38,6 +39,7 @@ pub use self::draw::{Assignment, Committee, Draw, LaneDraws, get_lane};
 pub use self::genesis::{AuditorId, FirmId, Genesis};
 pub use self::index_set::{IndexSet, MAX_BATCH_SIZE, Outcomes};
 pub use self::network::{Network, NodeId};
+pub use self::protocol::{ProtocolConfig, ProtocolVersion};
 
 /// The number of holders whose acknowledgements an accepted transaction needs.
 pub const ACCEPTANCE_QUORUM: usize = 6;

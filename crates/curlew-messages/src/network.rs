@@ -8,6 +8,7 @@ use curlew_rules::{Eligibility, MemberDirectory, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
+use crate::protocol::{ProtocolConfig, ProtocolVersion};
 use crate::roster::{
     LedgerNode, MemberRecord, Roster, RosterChange, RosterError, RosterId, Status,
 };
@@ -147,20 +148,35 @@ impl Network {
         self.roster.has_lanes
     }
 
-    /// Whether the ledger executes blocks under the rules of this release. Every rule that differs from
-    /// release 0.2.0 depends on it, so stored blocks keep their results. It holds from the genesis of a
-    /// new network, and from the block after the [activation](crate::activation) in an upgraded one.
-    pub fn has_revised_rules(&self) -> bool {
-        self.roster.first_revised_position.is_some()
+    /// The version under which the ledger executes the next block. The block whose header first names
+    /// a roster with a later version was still executed under the previous one.
+    pub fn protocol_version(&self) -> ProtocolVersion {
+        self.roster.protocol_version
     }
 
-    /// The transactions before this position may be those of an earlier release. It is 0 in a new
-    /// network, and `None` before the activation.
+    /// The rules and replicated timeouts of [`Self::protocol_version`].
+    pub fn protocol(&self) -> &'static ProtocolConfig {
+        self.protocol_version().config()
+    }
+
+    /// Returns the first position that is ordered under `version` or a later one. It is 0 if the network
+    /// was founded so, and `None` before the [activation](crate::activation).
+    pub fn get_first_position(&self, version: ProtocolVersion) -> Option<u64> {
+        self.roster.first_positions.range(version..).next().map(|(_, &position)| position)
+    }
+
+    /// Returns the version under which the transaction at `position` was ordered.
+    pub fn get_version_at(&self, position: u64) -> ProtocolVersion {
+        let started = self.roster.first_positions.iter().rfind(|(_, first)| **first <= position);
+        *started.expect("the genesis' version starts at position 0").0
+    }
+
+    /// The transactions before this position may be those of release 0.2.0 or earlier.
     pub fn first_revised_position(&self) -> Option<u64> {
-        self.roster.first_revised_position
+        self.get_first_position(ProtocolVersion::V3)
     }
 
-    /// Whether an earlier release may have submitted the transaction at `position`.
+    /// Whether release 0.2.0 or earlier may have submitted the transaction at `position`.
     pub fn may_precede_upgrade(&self, position: u64) -> bool {
         self.first_revised_position().is_none_or(|first_position| position < first_position)
     }

@@ -7,7 +7,7 @@
 mod firms;
 mod members;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curlew_crypto::bounded::deserialize_bounded;
@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use self::firms::Epoch;
 pub use self::firms::LedgerNode;
 pub use self::members::MemberRecord;
-use crate::codec;
 use crate::genesis::{
     Auditor, AuditorId, Firm, FirmId, Genesis, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, Member,
 };
+use crate::{ProtocolVersion, codec};
 
 /// The most changes that a roster can have.
 pub const MAX_ROSTER_CHANGE_COUNT: usize = 1 << 16;
@@ -137,7 +137,7 @@ pub enum RosterChange {
     RemoveMember(MemberId),
     /// Makes a leaving member a retired one. Only the ledger makes this change.
     RetireMember(MemberId),
-    /// Starts the [revised rules](crate::Network::has_revised_rules). Only the ledger makes this change.
+    /// Starts the rules of [`ProtocolVersion::V3`]. Only the ledger makes this change.
     StartRevisedRules {
         /// The first position that is ordered under them.
         first_position: u64,
@@ -145,6 +145,13 @@ pub enum RosterChange {
     /// Makes an active member a leaving one that [is draining](MemberRecord::is_draining). Only the ledger makes
     /// this change.
     DrainMember(MemberId),
+    /// Starts a protocol version with the next block. Only the ledger makes this change.
+    StartProtocolVersion {
+        /// The version.
+        version: ProtocolVersion,
+        /// The first position that is ordered under it.
+        first_position: u64,
+    },
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -240,7 +247,9 @@ pub(crate) struct Roster {
     pub(crate) member_directory: Arc<MemberDirectory>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lanes: bool,
-    pub(crate) first_revised_position: Option<u64>,
+    pub(crate) protocol_version: ProtocolVersion,
+    /// The first position of each version that has been in force.
+    pub(crate) first_positions: BTreeMap<ProtocolVersion, u64>,
     /// The firms whose addresses a change has set.
     addressed_firms: BTreeSet<FirmId>,
     /// Every name and key there has been.
@@ -249,6 +258,9 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub(crate) fn new(genesis: &Genesis, network_id: Digest) -> Self {
+        let protocol_version = (ProtocolVersion::ALL.into_iter())
+            .find(|&version| version as u32 >= genesis.version)
+            .expect("the genesis is valid");
         let mut roster = Self {
             id: RosterId { version: 0, digest: network_id },
             changes: Vec::new(),
@@ -261,7 +273,8 @@ impl Roster {
                 .into(),
             epoch: Epoch::default(),
             has_lanes: genesis.version > 1,
-            first_revised_position: (genesis.version > 2).then_some(0),
+            protocol_version,
+            first_positions: BTreeMap::from([(protocol_version, 0)]),
             addressed_firms: BTreeSet::new(),
             labels: genesis.list_labels().collect(),
         };
@@ -310,7 +323,10 @@ impl Roster {
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
             RosterChange::StartLanes => self.has_lanes = true,
             RosterChange::StartRevisedRules { first_position } => {
-                self.first_revised_position = Some(*first_position)
+                self.start_version(ProtocolVersion::V3, *first_position)
+            }
+            RosterChange::StartProtocolVersion { version, first_position } => {
+                self.start_version(*version, *first_position)
             }
             RosterChange::AddMember { member, first_date } => {
                 self.add_member(member, *first_date)?
@@ -324,6 +340,13 @@ impl Roster {
         self.id = self.id.append_change(change);
         self.changes.push(change.clone());
         Ok(())
+    }
+
+    fn start_version(&mut self, version: ProtocolVersion, first_position: u64) {
+        if version > self.protocol_version {
+            self.protocol_version = version;
+            self.first_positions.insert(version, first_position);
+        }
     }
 
     fn add_auditor(&mut self, auditor: &Auditor) -> Result<(), RosterError> {

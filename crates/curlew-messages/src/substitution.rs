@@ -21,7 +21,7 @@ pub const MIN_SUBSTITUTION_FIRM_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - 1;
 /// active auditors. With 7 of them there is no substitute, so one firm's outage would stop all payments.
 /// A network whose ledger tolerates 3 Byzantine firms requires them even then.
 pub fn requires_all_seats(network: &Network, active_firm_count: usize) -> bool {
-    network.has_revised_rules()
+    network.protocol().has_substitutes
         && (active_firm_count > COMMITTEE_SIZE
             || network.firms().count() >= MIN_SUBSTITUTION_FIRM_COUNT)
 }
@@ -36,7 +36,8 @@ pub fn check_substitutes(current: &Network, next: &Network) -> Result<(), Roster
         BTreeSet::from_iter(active.map(|(_, auditor, _)| auditor.firm)).len() <= COMMITTEE_SIZE
             && network.firms().filter(is_active).count() >= MIN_SUBSTITUTION_FIRM_COUNT
     };
-    match current.has_revised_rules() && lacks_substitute(next) && !lacks_substitute(current) {
+    match current.protocol().has_substitutes && lacks_substitute(next) && !lacks_substitute(current)
+    {
         true => Err(RosterError::NoSubstitute),
         false => Ok(()),
     }

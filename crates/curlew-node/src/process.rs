@@ -10,7 +10,7 @@ use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
 use curlew_messages::genesis::Auditor;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{Network, NodeId, ProtocolVersion};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
@@ -119,8 +119,10 @@ impl Identity {
                     ensure!(actual == owner, "it is marked `{actual}`, expected `{owner}`")
                 }
                 None => {
-                    // Only this release stores a roster with the revised rules.
-                    if !stored.has_revised_rules() && has_node_data(directory)? {
+                    // Only this release stores a roster with the latest protocol version.
+                    if stored.protocol_version() < ProtocolVersion::LATEST
+                        && has_node_data(directory)?
+                    {
                         prepare_upgrade(None)?;
                     }
                     write_durably(&path, encode_marker(&owner).as_bytes())?;

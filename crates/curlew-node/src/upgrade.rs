@@ -24,7 +24,7 @@ use crate::links::start_endpoint_with_peers;
 use crate::process::{Identity, wait_for_shutdown};
 
 /// The version in a data directory's `owner` file. It rises in each release that changes a format.
-pub(crate) const DATA_VERSION: u32 = 3;
+pub(crate) const DATA_VERSION: u32 = 4;
 
 /// Blocks until the network has moved to this release. Only a ledger node has a `listen_address`.
 pub(crate) fn pass_barrier(

@@ -8,6 +8,7 @@ use curlew_ledger::MEMBER_DRAIN_PERIOD_MS;
 use curlew_ledger_client::wait_for_response;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
+use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::roster::{self, RosterChange, RosterChanges};
 use curlew_messages::{Network, NodeId};
 use curlew_node::config::OperatorConfig;
@@ -198,8 +199,8 @@ impl<C: Cluster> Operators<C> {
         let (Self { session, timeout, .. }, mut run) = (&mut *self, None);
         let input_digest = upload.as_ref().map(|upload| upload.input_digest);
         let wait_for_outcome = async {
-            // The first blocks after an upgrade ignore requests.
-            while !session.ledger.network().has_revised_rules()
+            // The first blocks after an upgrade have the previous rules.
+            while session.ledger.network().protocol_version() < ProtocolVersion::LATEST
                 || session.ledger.network().roster_id() != session.ledger.header().roster
             {
                 session.ledger.poll().await;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{DayWindows, Schedule};
 use curlew_messages::shards::ReplicaId;
@@ -58,11 +59,9 @@ pub struct Config {
     pub day_windows: Option<DayWindows>,
     /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
     pub block_retention_ms: Option<u64>,
-    /// With `false`, the genesis is of an earlier version, and the ledger has the rules of release 0.2.0 until
-    /// [`Simulation::activate_revised_rules`](crate::Simulation::activate_revised_rules).
-    pub has_revised_rules: bool,
-    /// The version of the genesis if `has_revised_rules` is false: 1 or 2.
-    pub earlier_genesis_version: u32,
+    /// The ledger has the rules of this version until
+    /// [`Simulation::activate_latest_version`](crate::Simulation::activate_latest_version).
+    pub genesis_version: u32,
     /// Set only to show that a check can fail.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -92,8 +91,7 @@ impl Config {
             schedule: Schedule::default(),
             day_windows: None,
             block_retention_ms: None,
-            has_revised_rules: true,
-            earlier_genesis_version: 2,
+            genesis_version: GENESIS_VERSION,
             planted_bug: None,
         }
     }

@@ -10,7 +10,7 @@ use curlew_gateway::MemberKeys;
 use curlew_ledger::create_upload_entries;
 use curlew_messages::block::PolicyId;
 use curlew_messages::entry::EntryBody;
-use curlew_messages::genesis::{AuditorId, FirmId, GENESIS_VERSION, Genesis, Parameters};
+use curlew_messages::genesis::{AuditorId, FirmId, Genesis, Parameters};
 use curlew_messages::maintenance::{ApprovalRequest, Proposal};
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{Network, NodeId, codec, genesis};
@@ -88,8 +88,7 @@ impl Fixture {
         let mut parameters = Parameters { schedule, day_windows, ..Parameters::default() };
         let retention_ms = &mut parameters.block_retention_ms.0;
         *retention_ms = config.block_retention_ms.or(*retention_ms);
-        let version =
-            if config.has_revised_rules { GENESIS_VERSION } else { config.earlier_genesis_version };
+        let version = config.genesis_version;
         let genesis = Genesis { version, firms, auditors, members, parameters };
         let network = Arc::new(Network::new(genesis).expect("config describes a valid network"));
         let attesters = network.firms().take(network.max_faulty_firm_count() + 1);

@@ -51,10 +51,12 @@ impl Simulation {
             (self.consensus.replica.ledger.network().clone(), self.blocks().len() as u64);
         for firm in network.firms().take(network.firm_quorum()) {
             let approval = Approval { firm, height, motion: motion.clone() };
-            self.add_entry(self.fixture.sign_entry(match network.has_revised_rules() {
-                true => EntryBody::ApprovalRequest(ApprovalRequest::from(approval)),
-                false => EntryBody::Approval(approval),
-            }));
+            self.add_entry(self.fixture.sign_entry(
+                match network.protocol().has_approval_requests {
+                    true => EntryBody::ApprovalRequest(ApprovalRequest::from(approval)),
+                    false => EntryBody::Approval(approval),
+                },
+            ));
         }
     }
 

@@ -11,7 +11,7 @@ use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::roster::Status;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{Network, NodeId, ProtocolVersion};
 
 use crate::{DiskState, Simulation};
 
@@ -21,16 +21,17 @@ impl Simulation {
         self.consensus.replica.ledger.network()
     }
 
-    /// Starts the revised rules as upgraded ledger nodes do, and waits until they are in force.
-    pub fn activate_revised_rules(&mut self) {
+    /// Starts the latest protocol version as upgraded ledger nodes do, and waits until it is in force.
+    pub fn activate_latest_version(&mut self) {
+        let version = ProtocolVersion::LATEST;
         let attestations = Vec::from_iter(self.network().firms().map(|firm| {
             let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));
-            ReleaseAttestation::sign(self.network(), firm, &*keystore)
+            ReleaseAttestation::sign(self.network(), version, firm, &*keystore)
         }));
         let activation = Activation { firm: attestations[0].firm, attestations };
-        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(activation)));
-        let is_active = self.run_until(10_000, |it| it.network().has_revised_rules());
-        assert!(is_active, "the revised rules are not in force after 10,000 ms");
+        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version, activation)));
+        let is_active = self.run_until(10_000, |it| it.network().protocol_version() == version);
+        assert!(is_active, "protocol version {version} is not in force after 10,000 ms");
     }
 
     /// Has a quorum of firms approve that the next `joiner_count` spare auditors join and that

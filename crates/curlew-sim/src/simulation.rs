@@ -177,7 +177,7 @@ impl Simulation {
         let version = self.policies.len() as u64 + 1;
         let firms = self.fixture.network.firms().take(self.fixture.network.firm_quorum());
         let height = self.blocks().len() as u64;
-        let entries = match self.network().has_revised_rules() {
+        let entries = match self.network().protocol().has_approval_requests {
             true => self.fixture.approve_policy(firms, version, height, &policy),
             // Under the earlier rules an upload is an approval.
             false => firms

@@ -3,6 +3,7 @@
 use curlew_crypto::Digest;
 use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::{Committee, IndexSet, Outcomes};
 use curlew_rules::{MemberId, PublicTerms};
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ pub struct StoredShares<'a> {
     #[serde(with = "serde_bytes")]
     pub shares: &'a [u8],
     /// Once archived, whether the ledger recorded the shares as lost while the batch was unsettled.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub is_recorded_as_lost: bool,
 }
 
@@ -47,7 +48,7 @@ impl<'a> Stored<'a> for StoredShares<'a> {
     const FORMAT_VERSION: u8 = 2;
 
     fn from_earlier_version(version: u8, record: &'a [u8]) -> Option<Result<Self, DecodeError>> {
-        (version == 1).then(|| codec::omit_added_fields(|| codec::decode(record)))
+        (version == 1).then(|| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(record)))
     }
 
     fn estimate_length(&self) -> usize {

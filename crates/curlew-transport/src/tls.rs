@@ -28,7 +28,7 @@ use crate::frame::HEARTBEAT;
 use crate::socket::Socket;
 
 /// The version of the messages between nodes. Peers with different versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The ALPN protocol of peers that share no other. Each sends its [`PROTOCOL_VERSION`] as 4 big-endian
 /// bytes, and closes. No later version may change this.
 const VERSION_EXCHANGE_PROTOCOL: &[u8] = b"curlew/version";

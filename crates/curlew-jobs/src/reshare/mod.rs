@@ -108,7 +108,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let positions: PositionSet = (tagged_rows.iter())
         .filter_map(|tagged| tagged.has_no_further_holder.then_some(tagged.row.info.position))
         .collect();
-    if !positions.is_empty() && job.network.has_revised_rules() {
+    if !positions.is_empty() && job.network.protocol().tracks_stranded_rows {
         job.submit_post(PostBody::Reshare(ResharePost::NoFurtherHolder(positions)));
     }
     if !rows.is_empty() {

@@ -122,14 +122,14 @@ impl Context<'_> {
     /// then gets no post and times out, and the job is repeated.
     pub(super) fn announce_step(&mut self, event: MaintenanceEvent) {
         let byte_count = self.result_bytes + codec::compute_length(&(&self.events, &event));
-        if !self.network.has_revised_rules() || byte_count <= MAX_BYTES_AFTER_STEP {
+        if !self.network.protocol().bounds_result_size || byte_count <= MAX_BYTES_AFTER_STEP {
             self.emit(event);
         }
     }
 
     /// Whether the next start or step of a job must wait for a later block.
     pub(crate) fn is_result_full(&self) -> bool {
-        self.network.has_revised_rules()
+        self.network.protocol().bounds_result_size
             && self.result_bytes + codec::compute_length(&self.events) >= MAX_BYTES_BEFORE_STEP
     }
 

@@ -40,14 +40,15 @@ struct DiskState {
     repair_interval_ms: u64,
     repair_due_ms: u64,
     /// Whether the latest recorded loss is of an empty disk. Any other can be of an old copy with some shares.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     was_empty: bool,
 }
 
 impl DiskState {
     /// Whether the ledger records a loss or corruption now. The earlier rules waited until its repair was due.
     fn may_record_loss(&self, context: &Context<'_>) -> bool {
-        context.network.has_revised_rules() || context.now.time_ms >= self.repair_due_ms
+        context.network.protocol().records_losses_at_once
+            || context.now.time_ms >= self.repair_due_ms
     }
 
     fn start_due_repair(
@@ -118,7 +119,7 @@ impl Disks {
                     state.was_empty = false;
                 }
             }
-            if context.network.has_revised_rules()
+            if context.network.protocol().records_losses_at_once
                 && !state.was_empty
                 && resharing.has_undeclared_loss(auditor)
                 && (has_lost_rows
@@ -162,7 +163,8 @@ impl Disks {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
                     resharing.record_disk_loss(context, auditor);
-                    state.was_empty = counter.count == 0 && context.network.has_revised_rules();
+                    state.was_empty =
+                        counter.count == 0 && context.network.protocol().records_losses_at_once;
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
                 }
                 (state.counter, state.start) = (*counter, Some((now.height, counter.count)));

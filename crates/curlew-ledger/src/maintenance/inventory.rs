@@ -143,7 +143,7 @@ impl Context<'_> {
     /// Adds a census to the new `job` on `task`, if so many auditors are down that it can miss a row.
     pub(super) fn add_census<T>(&mut self, job: JobId, task: &RangeTask<T>, losses: &Losses) {
         let failure_count = task.retry.failure_count;
-        if self.network.has_revised_rules()
+        if self.network.protocol().tracks_holdings
             && count_firms(self.network, self.silent.iter().copied()) >= THRESHOLD
             && (failure_count < CENSUS_PERIOD || failure_count.is_multiple_of(CENSUS_PERIOD))
         {

@@ -35,7 +35,7 @@ pub(crate) struct Jobs {
     /// The auditors whose start was recorded while a job ran.
     restarts: BTreeSet<(JobId, AuditorId)>,
     /// The heights at which the ledger recorded that an auditor may have lost what a job had staged.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     losses: BTreeMap<(JobId, AuditorId), u64>,
 }
 

@@ -87,7 +87,8 @@ impl Membership {
             return Err(MembershipError::EarlyRetirement);
         }
         if changes.iter().any(|change| {
-            matches!(change, RosterChange::StartEpoch(_) | RosterChange::StartRevisedRules { .. })
+            use RosterChange::{StartEpoch, StartProtocolVersion, StartRevisedRules};
+            matches!(change, StartEpoch(_) | StartRevisedRules { .. } | StartProtocolVersion { .. })
         }) {
             return Err(MembershipError::EarlyEpoch);
         }
@@ -121,7 +122,7 @@ impl Membership {
     ) -> Result<Option<CampaignId>, MembershipError> {
         let network = context.network.apply_changes(&self.roster_changes)?;
         let mut admitted = Vec::new();
-        if network.has_revised_rules() {
+        if network.protocol().allows_repeated_roster_changes {
             admitted.extend(change.joiners.iter().filter_map(|it| network.find_joiner(it)));
             change.joiners.retain(|joiner| network.find_joiner(joiner).is_none());
         }
@@ -194,7 +195,7 @@ impl Membership {
                         _ => Leaver::Stranded,
                     };
                 }
-                Leaver::Stranded if context.network.has_revised_rules() => {
+                Leaver::Stranded if context.network.protocol().tracks_stranded_rows => {
                     if resharing.is_drained(auditor) {
                         *leaver = Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS };
                     } else {
@@ -235,10 +236,12 @@ fn check_loss(
     leavers: &[AuditorId],
 ) -> Result<(), MembershipError> {
     let lost = (resharing.losses.iter().map(|(auditor, _)| auditor))
-        .filter(|&auditor| !network.has_revised_rules() || resharing.has_pending_repair(auditor))
+        .filter(|&auditor| {
+            !network.protocol().records_losses_at_once || resharing.has_pending_repair(auditor)
+        })
         .chain(leavers.iter().copied());
     let corrupt = resharing.list_corrupt();
-    let (firm_count, has_missing_seat) = if network.has_revised_rules() {
+    let (firm_count, has_missing_seat) = if network.protocol().records_losses_at_once {
         let has_missing_seat = context.unsettled.iter().any(|batch| batch.has_missing_seat);
         (count_firms(network, lost.chain(corrupt)), has_missing_seat)
     } else {

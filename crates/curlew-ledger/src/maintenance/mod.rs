@@ -81,7 +81,7 @@ struct Services {
     write_offs: WriteOffs,
     block_retention: BlockRetention,
     /// It runs in place of `checkpoints` while the blocks can be those of release 0.1.0.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     stuck_checkpoint: Option<StuckCheckpoint>,
 }
 
@@ -94,9 +94,9 @@ pub(crate) struct Maintenance {
     services: Services,
     /// The latest block with a maintenance event.
     pub(crate) event_height: u64,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     inventory: Inventory,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(crate) history_queries: HistoryQueries,
 }
 
@@ -192,14 +192,16 @@ impl Maintenance {
             context
                 .events
                 .extend(entries.receipts.into_iter().map(MaintenanceEvent::ApprovalReceipt));
-            if context.network.has_revised_rules() {
+            if context.network.protocol().has_approval_requests {
                 services.apply_requests(context, entries.requests);
             }
             for attestation in entries.times {
                 services.days.apply_attestation(context, attestation);
             }
             let losses = context.events.iter().filter_map(MaintenanceEvent::get_loss);
-            for (auditor, positions) in losses.filter(|_| main_path.network.has_revised_rules()) {
+            for (auditor, positions) in
+                losses.filter(|_| main_path.network.protocol().records_losses_at_once)
+            {
                 context.jobs.record_loss(auditor, positions, main_path.now.height);
             }
         });
@@ -238,7 +240,7 @@ impl Maintenance {
             events: Vec::new(),
         };
         step(services, &mut context);
-        if main_path.network.has_revised_rules() {
+        if main_path.network.protocol().tracks_holdings {
             context.events.append(&mut context.inventory.pending_events);
             context.events.iter().for_each(|event| context.inventory.apply_event(event));
         }

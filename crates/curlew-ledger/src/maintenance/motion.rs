@@ -42,13 +42,13 @@ pub(super) struct Motions {
     forgotten_height: u64,
     /// The motions of `approvals` and `decisions`, except those that version 1 recorded.
     contents: BTreeMap<Digest, Motion>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     book: ApprovalBook<Motion>,
     /// The roster that `book` was last compared with, or `None` before the revised rules.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     roster_version: Option<u32>,
     /// For each firm, the block up to which its commands have reported every refresh.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     confirmation_heights: BTreeMap<FirmId, u64>,
 }
 

@@ -40,7 +40,7 @@ impl Retention {
         // rows that it has staged.
         let mut end =
             resharing.flow_start.min(context.jobs.find_first_written().unwrap_or(u64::MAX));
-        if context.network.has_revised_rules() {
+        if context.network.protocol().tracks_reaudit_gaps {
             end = end.min(reaudits.find_first_pending().unwrap_or(u64::MAX));
         }
         let is_expired = |&mut (time_ms, position): &mut (u64, u64)| {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use curlew_messages::NodeId;
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::{self, DecodeError, Stored};
+use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::verdict_votes::VerdictVotes;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +42,7 @@ struct Record {
     /// and in those a batch that it has sealed is not yet expiring.
     last_sealed_batch: u64,
     /// By batch, the votes that a gateway has asked the node to store.
-    #[serde(deserialize_with = "codec::deserialize_added")]
+    #[serde(with = "codec::since_v3")]
     verdict_votes: BTreeMap<u64, VerdictVotes>,
 }
 
@@ -49,7 +50,7 @@ impl Stored<'_> for Record {
     const FORMAT_VERSION: u8 = 2;
 
     fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
-        (version == 1).then(|| codec::omit_added_fields(|| codec::decode(record)))
+        (version == 1).then(|| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(record)))
     }
 }
 

@@ -51,7 +51,8 @@ impl AuditorChange {
     pub fn may_repeat_unrecorded_loss(&self, network: &Network, firm: FirmId) -> bool {
         let changes = network.roster_changes();
         let is_activation = |it: &_| matches!(it, RosterChange::StartRevisedRules { .. });
-        let default_count = if network.has_revised_rules() { 0 } else { changes.len() };
+        let default_count =
+            if network.protocol().allows_repeated_roster_changes { 0 } else { changes.len() };
         let earlier_count = changes.iter().position(is_activation).unwrap_or(default_count);
         let is_loss = |pair: &[_]| {
             matches!(*pair, [RosterChange::DrainAuditor(drained), RosterChange::RetireAuditor(retired)]

@@ -29,6 +29,7 @@ use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::genesis::MAX_FIRM_COUNT;
 use curlew_messages::maintenance::Status;
+use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::{FirmId, Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
@@ -226,7 +227,7 @@ impl ReplicaAdapter {
         if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
             self.network.send_replace(self.replica.ledger.network().clone());
         }
-        if !self.replica.ledger.network().has_revised_rules() {
+        if self.replica.ledger.network().protocol_version() < ProtocolVersion::LATEST {
             let attestations = self.replica.ledger.release_attestations();
             self.release_attestations.send_replace(attestations.clone());
         }

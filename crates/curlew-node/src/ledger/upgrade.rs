@@ -20,7 +20,7 @@ use crate::process::Identity;
 use crate::upgrade::{DATA_VERSION, pass_barrier};
 
 /// Returns when this node and a quorum can continue from their data. This release has all rules of
-/// `data_version` 2, so such a ledger need not be idle.
+/// `data_version` 2 and later, so such a ledger need not be idle.
 pub(super) fn prepare_upgrade(
     config: &LedgerConfig,
     identity: &Identity,

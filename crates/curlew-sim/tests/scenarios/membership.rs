@@ -4,6 +4,7 @@ use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore};
 use curlew_messages::block::{BlockResult, Event};
 use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::Purpose;
 use curlew_messages::maintenance::{Approval, AuditorChange, Departure, MaintenanceEvent, Motion};
@@ -189,8 +190,8 @@ fn motion_drains_a_firm_but_cannot_start_an_epoch() {
 
 #[test]
 fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
-    for has_revised_rules in [false, true] {
-        let simulation = start_simulation(Config { has_revised_rules, ..Config::new(0, 8) });
+    for genesis_version in [2, GENESIS_VERSION] {
+        let simulation = start_simulation(Config { genesis_version, ..Config::new(0, 8) });
         let (network, lost) = (simulation.network(), AuditorId(0));
         let mut joiner = network.get_auditor_record(lost).unwrap().clone();
         (joiner.name, joiner.address) = ("later".into(), "later:1".into());
@@ -198,7 +199,7 @@ fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
         let firm = joiner.firm;
         let mut changes = vec![RosterChange::DrainAuditor(lost), RosterChange::RetireAuditor(lost)];
         changes.extend(
-            (!has_revised_rules).then_some(RosterChange::StartRevisedRules { first_position: 1 }),
+            (genesis_version == 2).then_some(RosterChange::StartRevisedRules { first_position: 1 }),
         );
         changes.push(RosterChange::AddAuditor(joiner));
         let network = network.apply_changes(&changes).unwrap();
@@ -209,7 +210,7 @@ fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
         };
         assert_eq!(
             may_repeat_loss(network.find_auditor("later").unwrap(), firm),
-            !has_revised_rules
+            genesis_version == 2
         );
         assert!(!may_repeat_loss(lost, firm));
         assert!(!may_repeat_loss(AuditorId(1), network.get_firm(AuditorId(1)).unwrap()));

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use aws_lc_rs::aead::{Aad, Nonce};
 use curlew_disk::BLOCK_BYTES;
 use curlew_messages::codec;
+use curlew_messages::protocol::ProtocolVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -123,7 +124,9 @@ impl Mirror {
         let plaintext = header.cipher.open_in_place(nonce, aad, &mut bytes).ok();
         // The value of an earlier release ends before the added fields.
         let value = plaintext.and_then(|bytes| {
-            codec::decode(bytes).or_else(|_| codec::omit_added_fields(|| codec::decode(bytes))).ok()
+            codec::decode(bytes)
+                .or_else(|_| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(bytes)))
+                .ok()
         });
         Ok((sequence, value.ok_or(ReadError::Corrupt)?))
     }

@@ -32,7 +32,7 @@ pub(super) struct Manifest {
     pub(super) table: FileTable,
     /// By first position.
     pub(super) chunks: Vec<Chunk>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) version: ManifestVersion,
 }
 

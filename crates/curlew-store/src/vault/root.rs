@@ -41,16 +41,16 @@ pub(super) struct Root {
     pub(super) corrupt_positions: RangeSet<u64>,
     /// The scrub continues at this partition.
     pub(super) scrub_partition: u64,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) tally: ShareTally,
     /// By partition, the durable manifest whose shares `tally` includes. Its manifest may be later.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) manifest_versions: BTreeMap<u64, ManifestVersion>,
     /// An old copy of a manifest lacks the changes from this height on.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) replay_height: Option<u64>,
     /// Whether a release that keeps `tally` has opened the vault.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) has_tally: bool,
 }
 

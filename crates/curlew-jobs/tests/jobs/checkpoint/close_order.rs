@@ -79,7 +79,7 @@ fn scheduled_cut_off_closes_a_date_that_a_later_close_waits_for() {
 
 #[test]
 fn close_that_is_pending_at_the_upgrade_waits_for_earlier_dates() {
-    let mut harness = file_three_dates(Config { has_revised_rules: false, ..create_config(1, 7) });
+    let mut harness = file_three_dates(Config { genesis_version: 2, ..create_config(1, 7) });
     request_close(&mut harness, 0);
     // A payment without a verdict holds back the checkpoint of the close.
     harness.simulation.set_frame_filter(|_, _, frame| {
@@ -88,7 +88,7 @@ fn close_that_is_pending_at_the_upgrade_waits_for_earlier_dates() {
     harness.submit_payment(get_group(0, 3), 1, 1);
     harness.run_for(500);
     request_close(&mut harness, 2);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     harness.simulation.set_frame_filter(|_, _, _| true);
     harness.run_for(60_000);
     check_three_dates(&mut harness);
@@ -96,11 +96,11 @@ fn close_that_is_pending_at_the_upgrade_waits_for_earlier_dates() {
 
 #[test]
 fn upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_future() {
-    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    let mut harness = Harness::start(Config { genesis_version: 2, ..create_config(1, 7) });
     for offset in [1, 20] {
         harness.close_day(get_date(offset));
     }
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     harness.simulation.attest_time(WallTime::from_date(get_date(1), 0));
     harness.run_for(2000);
     let refusals = [0, 2].map(|offset| find_refusal(&mut harness, get_group(0, offset)));
@@ -109,7 +109,7 @@ fn upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_futu
 
 /// Starts the revised rules on the attested date [`DATE`].
 fn upgrade_network(harness: &mut Harness) {
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     attest_date(harness, 0);
 }
 
@@ -122,7 +122,7 @@ fn attest_date(harness: &mut Harness, offset: u16) {
 fn date_closed_in_advance_cuts_off_no_earlier_date_and_breaks_no_comparison() {
     // Release 0.2.0 could close tomorrow, and 0.1.0 any date.
     for closed_offset in [1, 3] {
-        let mut config = Config { has_revised_rules: false, ..create_config(1, 7) };
+        let mut config = Config { genesis_version: 2, ..create_config(1, 7) };
         config.day_windows.as_mut().unwrap().past_day_count = None;
         let mut harness = Harness::start(config);
         harness.close_day(get_date(closed_offset));
@@ -152,7 +152,7 @@ fn close_with_balance(harness: &mut Harness, group: Group, opening_balance: i128
 
 #[test]
 fn balance_of_a_date_closed_in_advance_is_no_predecessor_after_an_earlier_close() {
-    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    let mut harness = Harness::start(Config { genesis_version: 2, ..create_config(1, 7) });
     close_with_balance(&mut harness, get_group(1, 1), 0);
     upgrade_network(&mut harness);
     harness.pay([(get_group(0, 0), 1, 100)]);
@@ -166,7 +166,7 @@ fn balance_of_a_date_closed_in_advance_is_no_predecessor_after_an_earlier_close(
 
 #[test]
 fn balance_of_a_date_closed_in_advance_is_compared_if_the_earlier_dates_stay_empty() {
-    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    let mut harness = Harness::start(Config { genesis_version: 2, ..create_config(1, 7) });
     close_with_balance(&mut harness, get_group(1, 1), 0);
     upgrade_network(&mut harness);
     attest_date(&mut harness, 2);
@@ -175,7 +175,7 @@ fn balance_of_a_date_closed_in_advance_is_compared_if_the_earlier_dates_stay_emp
 
 #[test]
 fn pending_close_of_a_future_date_is_not_compared_across_an_open_date() {
-    let mut config = Config { has_revised_rules: false, ..create_config(1, 7) };
+    let mut config = Config { genesis_version: 2, ..create_config(1, 7) };
     config.day_windows.as_mut().unwrap().statement_window_ms = 30_000;
     let mut harness = Harness::start(config);
     close_with_balance(&mut harness, get_group(1, 0), 0);
@@ -188,7 +188,7 @@ fn pending_close_of_a_future_date_is_not_compared_across_an_open_date() {
         harness.simulation.add_entry(harness.simulation.fixture().sign_entry(body));
     }
     harness.run_for(1000);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     harness.run_for(2000);
     assert_eq!(find_refusal(&mut harness, get_group(0, 1)), None);
     let find_verdict = |simulation: &Simulation| {
@@ -207,7 +207,7 @@ fn pending_close_of_a_future_date_is_not_compared_across_an_open_date() {
 
 #[test]
 fn member_joins_before_a_date_closed_in_advance() {
-    let config = Config { has_revised_rules: false, spare_member_count: 1, ..create_config(1, 7) };
+    let config = Config { genesis_version: 2, spare_member_count: 1, ..create_config(1, 7) };
     let mut harness = Harness::start(config);
     harness.close_day(get_date(365));
     upgrade_network(&mut harness);

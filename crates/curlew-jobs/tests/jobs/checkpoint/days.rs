@@ -106,7 +106,7 @@ fn close_waits_for_pending_transactions_and_refuses_later_ones() {
 
 #[test]
 fn date_that_an_earlier_release_left_open_closes_after_a_later_one() {
-    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(5, 7) });
+    let mut harness = Harness::start(Config { genesis_version: 2, ..create_config(5, 7) });
     let state_balance = |harness: &mut Harness, offset, opening_balance| {
         harness.state_balances(&[harness.create_statement(get_group(0, offset), opening_balance)]);
     };
@@ -115,7 +115,7 @@ fn date_that_an_earlier_release_left_open_closes_after_a_later_one() {
     state_balance(&mut harness, 2, 10);
     assert_eq!(list_conservations(&mut harness, get_date(2)), [true]);
     harness.pay([(get_group(0, 1), 1, 4)]);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     state_balance(&mut harness, 1, 10);
     assert_eq!(list_conservations(&mut harness, get_date(1)), [true, false, false]);
 }

@@ -1,6 +1,7 @@
 //! The steps from a date's cut-off to its close, and the window of dates.
 
 use curlew_api::{DayStatus, PaymentState, RefusalReason};
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::maintenance::day::{Group, WallTime};
 use curlew_messages::maintenance::{DayWindows, Motion, Setting};
 use curlew_rules::{BalanceStatement, Currency, MemberId, SettlementDate};
@@ -13,14 +14,14 @@ const WINDOW_MS: u64 = 20_000;
 
 /// Starts a network with the default date window, whose attested date is `today`.
 fn start_on(today: SettlementDate) -> Harness {
-    start_with_rules(today, true)
+    start_with_rules(today, GENESIS_VERSION)
 }
 
-fn start_with_rules(today: SettlementDate, has_revised_rules: bool) -> Harness {
+fn start_with_rules(today: SettlementDate, genesis_version: u32) -> Harness {
     let day_windows = DayWindows { statement_window_ms: WINDOW_MS, ..DayWindows::default() };
     let mut harness = Harness::start(Config {
         day_windows: Some(day_windows),
-        has_revised_rules,
+        genesis_version,
         ..create_config(1, 7)
     });
     attest_date(&mut harness, today);
@@ -199,13 +200,13 @@ fn no_date_after_tomorrow_is_cut_off() {
 #[test]
 fn later_closes_do_not_evict_the_closing_balance_that_an_open_date_needs() {
     // Only the rules of release 0.2.0 close a date before an earlier one.
-    let mut harness = start_with_rules(get_date(6), false);
+    let mut harness = start_with_rules(get_date(6), 2);
     for offset in [0, 2, 3, 4, 5, 6] {
         harness.state_balances(&[harness.create_statement(get_group(0, offset), 10)]);
         assert_eq!(list_conservations(&mut harness, get_date(offset)), [true]);
     }
     harness.state_balances(&[harness.create_statement(get_group(0, 1), 1_000_000)]);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     assert_eq!(list_conservations(&mut harness, get_date(1)), [false]);
 }
 

@@ -383,7 +383,7 @@ fn dates_close_after_lost_totals_are_written_off() {
 #[test]
 fn refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgrade() {
     let mut config = create_config(0, 8);
-    (config.auditor_counts, config.has_revised_rules) = (vec![2; 8], false);
+    (config.auditor_counts, config.genesis_version) = (vec![2; 8], 2);
     let mut harness = Harness::start(config);
     let positions = harness.pay([(GROUP, 1, 1)]);
     harness.run_for(300);
@@ -393,7 +393,7 @@ fn refresh_finishes_with_five_stopped_auditors_after_a_write_off_before_the_upgr
     write_off(&mut harness, &positions).unwrap();
     let simulation = &mut harness.simulation;
     crash_auditors(simulation, &[0, 2, 4, 6, 8].map(AuditorId));
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     decide_motion(simulation, &Motion::Refresh).unwrap();
     harness.wait_until(|it| {
         it.simulation.get_status().campaigns.iter().all(|campaign| campaign.end_time_ms.is_some())
@@ -448,10 +448,10 @@ fn payment_is_not_written_off_once_its_holders_volumes_are_back() {
 #[test]
 fn volumes_that_returned_before_the_upgrade_take_part_in_the_repair() {
     let mut harness =
-        Harness::start(curlew_sim::Config { has_revised_rules: false, ..create_config(0, 8) });
+        Harness::start(curlew_sim::Config { genesis_version: 2, ..create_config(0, 8) });
     let (_, holders) = detach_volumes(&mut harness);
     restart_auditors(&mut harness.simulation, &holders, DiskState::Old, 20_000);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     assert_eq!(harness.wait_for_close(DATE)[&GROUP].written_off, RuleMarks::None);
 }
 

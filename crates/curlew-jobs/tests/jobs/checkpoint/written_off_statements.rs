@@ -86,9 +86,9 @@ fn written_off_balances_get_a_new_revision_from_any_replica() {
 
 #[test]
 fn balances_that_were_written_off_before_the_upgrade_get_a_new_revision() {
-    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(0, 8) });
+    let mut harness = Harness::start(Config { genesis_version: 2, ..create_config(0, 8) });
     let (statement, _) = write_off_statement(&mut harness);
-    harness.simulation.activate_revised_rules();
+    harness.simulation.activate_latest_version();
     harness.run_for(2000);
     assert_next_revision_counts(&mut harness, &statement);
 }

@@ -3,6 +3,7 @@
 use curlew_messages::FirmId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::history_query::{HistoryQuery, HistoryReport, PositionFilter};
 use curlew_messages::maintenance::{PositionSet, Schedule};
 use curlew_rules::MemberId;
@@ -33,15 +34,15 @@ fn run_reaudit(simulation: &mut Simulation) -> (u64, u64) {
 
 #[test]
 fn lost_payments_count_and_refused_positions_do_not_on_either_side_of_the_upgrade() {
-    for has_revised_rules in [true, false] {
+    for genesis_version in [GENESIS_VERSION, 2] {
         let simulation =
-            &mut start_with_payments(Config { has_revised_rules, ..Config::new(1, 8) }, 5);
+            &mut start_with_payments(Config { genesis_version, ..Config::new(1, 8) }, 5);
         submit_refused_payments(simulation);
-        if !has_revised_rules {
-            simulation.activate_revised_rules();
+        if genesis_version == 2 {
+            simulation.activate_latest_version();
         }
         (1..=4).for_each(|position| erase_shares(simulation, position, 3 + position as usize));
-        assert_eq!(run_reaudit(simulation), (5, 4), "has_revised_rules is {has_revised_rules}");
+        assert_eq!(run_reaudit(simulation), (5, 4), "genesis_version is {genesis_version}");
     }
 }
 
@@ -142,13 +143,13 @@ fn skipped_payments_are_retried_unless_the_parts_of_their_rule_have_changed() {
 #[test]
 fn payments_that_were_skipped_before_the_upgrade_are_retried_although_their_blocks_are_pruned() {
     for block_retention_ms in [None, Some(8000)] {
-        let config = Config { has_revised_rules: false, block_retention_ms, ..Config::new(1, 8) };
+        let config = Config { genesis_version: 2, block_retention_ms, ..Config::new(1, 8) };
         let (mut simulation, holders, rule_version) = start_with_skipped_payments(config);
         let simulation = &mut simulation;
         let height = simulation.get_status().height;
         let is_pruned = |it: &Simulation| it.get_floor().height > height;
         assert!(block_retention_ms.is_none() || run_until(simulation, TIMEOUT_MS, is_pruned));
-        simulation.activate_revised_rules();
+        simulation.activate_latest_version();
         simulation.run_for(20_000);
         let status = wait_until_finished(simulation);
         assert_eq!(status.verdict_count + status.stranded_count, TOTAL_PAYMENT_COUNT as u64);

@@ -123,11 +123,11 @@ fn restarts_during_payments_and_refreshes_report_no_missing_share() {
 
 #[test]
 fn upgraded_network_reports_only_the_shares_that_are_missing() {
-    let config = Config { has_revised_rules: false, ..create_config(6) };
+    let config = Config { genesis_version: 2, ..create_config(6) };
     let mut network = Network::from_config(config, 30);
     add_open_batches(&mut network.simulation);
     network.start_refresh();
-    network.simulation.activate_revised_rules();
+    network.simulation.activate_latest_version();
     network.simulation.set_frame_filter(|_, _, _| true);
     assert!(network.wait_for_campaigns(TIMEOUT_MS));
     let simulation = &mut network.simulation;

@@ -2,6 +2,7 @@
 
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::maintenance::reshare::{Purpose, ResharePost};
 use curlew_messages::maintenance::{Departure, Motion, PostBody, Setting};
 use curlew_rules::MemberId;
@@ -154,12 +155,12 @@ fn refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares() {
 
 #[test]
 fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
-    for has_revised_rules in [true, false] {
-        let config = Config { auditor_counts: vec![2; 12], has_revised_rules, ..create_config(0) };
+    for genesis_version in [GENESIS_VERSION, 2] {
+        let config = Config { auditor_counts: vec![2; 12], genesis_version, ..create_config(0) };
         let mut network = Network::from_config(config, 1);
         submit_refused_payments(&mut network.simulation);
-        if !has_revised_rules {
-            network.simulation.activate_revised_rules();
+        if genesis_version == 2 {
+            network.simulation.activate_latest_version();
         }
         network.simulation.run_for(3000);
         let rows = network.simulation.list_rows();
@@ -171,7 +172,7 @@ fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
         crash_auditors(&mut network.simulation, &stopped);
         erase_disks(&mut network.simulation, &[lost]);
         network.simulation.run_for(2000);
-        assert!(network.wait_for_campaigns(60_000), "has_revised_rules is {has_revised_rules}");
+        assert!(network.wait_for_campaigns(60_000), "genesis_version is {genesis_version}");
         assert!(!network.list_commits().is_empty());
         assert_eq!(network.refresh().moved_count, rows.len() as u64);
     }
@@ -179,8 +180,7 @@ fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
 
 #[test]
 fn refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade() {
-    let config =
-        Config { auditor_counts: vec![2; 12], has_revised_rules: false, ..create_config(0) };
+    let config = Config { auditor_counts: vec![2; 12], genesis_version: 2, ..create_config(0) };
     let mut network = Network::from_config(config, 1);
     submit_refused_payments(&mut network.simulation);
     network.simulation.run_for(3000);
@@ -189,7 +189,7 @@ fn refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade() {
     let firms = (0..5).map(|firm| [2 * firm, 2 * firm + 1].map(AuditorId));
     let stopped = Vec::from_iter(firms.filter_map(|ids| ids.into_iter().min_by_key(count_rows)));
     crash_auditors(&mut network.simulation, &stopped);
-    network.simulation.activate_revised_rules();
+    network.simulation.activate_latest_version();
     network.start_refresh();
     let is_finished = network.wait_for_campaigns(60_000);
     assert_eq!(network.get_refresh().unwrap().moved_count, rows.len() as u64);

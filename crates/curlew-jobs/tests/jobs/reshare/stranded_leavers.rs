@@ -2,6 +2,7 @@
 
 use curlew_indexer::job_summaries::summarize_campaign;
 use curlew_messages::NodeId;
+use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose, ResharePost};
 use curlew_messages::maintenance::{
@@ -22,10 +23,10 @@ const LOST: [AuditorId; 4] = [AuditorId(1), AuditorId(2), AuditorId(3), AuditorI
 const NO_CHECKPOINTS_MS: u64 = u64::MAX / 2;
 
 /// Returns 7 firms of one auditor, each of which holds every row, and a replacement for [`LEAVER`].
-fn create_config(has_revised_rules: bool) -> Config {
+fn create_config(genesis_version: u32) -> Config {
     let schedule = Schedule { checkpoint_interval_ms: NO_CHECKPOINTS_MS, ..Schedule::default() };
     let spare_auditor_firms = vec![FirmId(0)];
-    Config { schedule, spare_auditor_firms, has_revised_rules, ..Config::new(0, 7) }
+    Config { schedule, spare_auditor_firms, genesis_version, ..Config::new(0, 7) }
 }
 
 fn is_retired(simulation: &Simulation) -> bool {
@@ -69,8 +70,8 @@ fn strand_leaver(simulation: &mut Simulation) {
     assert!(!run_until(simulation, 10_000, is_retired));
 }
 
-fn start_with_stranded_leaver(has_revised_rules: bool) -> Simulation {
-    let config = create_config(has_revised_rules);
+fn start_with_stranded_leaver(genesis_version: u32) -> Simulation {
+    let config = create_config(genesis_version);
     let mut simulation = start_with_payments(config, PAYMENT_COUNT as usize);
     strand_leaver(&mut simulation);
     simulation
@@ -92,7 +93,7 @@ fn start_checkpoints(simulation: &mut Simulation) {
 
 #[test]
 fn leaver_is_retired_after_returned_disks_have_repaired_its_stranded_rows() {
-    let simulation = &mut start_with_stranded_leaver(true);
+    let simulation = &mut start_with_stranded_leaver(GENESIS_VERSION);
     restart_auditors(simulation, &LOST, DiskState::Old, 0);
     wait_for_retirement(simulation);
     assert_eq!(find_drain(simulation).unwrap().stranded_count, 0);
@@ -103,7 +104,8 @@ fn leaver_is_retired_after_returned_disks_have_repaired_its_stranded_rows() {
 
 #[test]
 fn leaver_stays_without_a_further_drain_while_one_row_is_stranded() {
-    let mut simulation = start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    let mut simulation =
+        start_with_payments(create_config(GENESIS_VERSION), PAYMENT_COUNT as usize);
     for auditor in LOST {
         let vault = simulation.get_vault(auditor);
         vault.apply(vault.get_height(), &[Change::Erase(3..4)]).unwrap();
@@ -123,7 +125,7 @@ fn leaver_stays_without_a_further_drain_while_one_row_is_stranded() {
 
 #[test]
 fn leaver_is_retired_after_the_last_write_off_of_its_stranded_rows() {
-    let simulation = &mut start_with_stranded_leaver(true);
+    let simulation = &mut start_with_stranded_leaver(GENESIS_VERSION);
     start_checkpoints(simulation);
     (1..PAYMENT_COUNT).for_each(|position| write_off(simulation, position));
     wait_for_stranded_count(simulation, 1);
@@ -134,13 +136,13 @@ fn leaver_is_retired_after_the_last_write_off_of_its_stranded_rows() {
 
 #[test]
 fn written_off_rows_keep_no_later_leaver() {
-    for has_revised_rules in [true, false] {
-        let simulation = &mut start_with_payments(create_config(has_revised_rules), 1);
+    for genesis_version in [GENESIS_VERSION, 2] {
+        let simulation = &mut start_with_payments(create_config(genesis_version), 1);
         erase_disks(simulation, &LOST);
         start_checkpoints(simulation);
         write_off(simulation, 1);
-        if !has_revised_rules {
-            simulation.activate_revised_rules();
+        if genesis_version == 2 {
+            simulation.activate_latest_version();
         }
         simulation.change_auditors(1, &[LEAVER], Departure::Drain);
         wait_for_retirement(simulation);
@@ -149,7 +151,8 @@ fn written_off_rows_keep_no_later_leaver() {
 
 #[test]
 fn leaver_is_retired_after_its_stranded_payments_and_totals_are_erased() {
-    let simulation = &mut start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    let simulation =
+        &mut start_with_payments(create_config(GENESIS_VERSION), PAYMENT_COUNT as usize);
     start_checkpoints(simulation);
     // Flows are dropped once two checkpoints cover them.
     for _ in 0..3 {
@@ -176,9 +179,9 @@ fn leaver_is_retired_after_its_stranded_payments_and_totals_are_erased() {
 
 #[test]
 fn leaver_that_was_stranded_before_the_upgrade_is_drained_once_more() {
-    let simulation = &mut start_with_stranded_leaver(false);
+    let simulation = &mut start_with_stranded_leaver(2);
     let earlier_drain = find_drain(simulation).unwrap().id;
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     assert_leaver_stays(simulation);
     let drain = find_drain(simulation).unwrap();
     assert!(drain.id > earlier_drain && drain.stranded_count == PAYMENT_COUNT, "{drain:?}");
@@ -190,11 +193,11 @@ fn leaver_that_was_stranded_before_the_upgrade_is_drained_once_more() {
 
 #[test]
 fn repeated_drain_starts_only_while_the_leaver_reports() {
-    let simulation = &mut start_with_stranded_leaver(false);
+    let simulation = &mut start_with_stranded_leaver(2);
     let earlier_drain = find_drain(simulation).unwrap();
     let crash = crash_auditors(simulation, &[LEAVER]);
     simulation.run_for(10_000);
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     assert_leaver_stays(simulation);
     assert_eq!(find_drain(simulation), Some(earlier_drain));
     simulation.end_fault(crash);
@@ -204,7 +207,7 @@ fn repeated_drain_starts_only_while_the_leaver_reports() {
 
 #[test]
 fn repeated_drain_waits_for_the_claim_of_the_leaver() {
-    let simulation = &mut start_with_payments(create_config(false), 1);
+    let simulation = &mut start_with_payments(create_config(2), 1);
     // The row keeps 2 holders, so an absent leaver cannot be its fourth.
     let vault = simulation.get_vault(AuditorId(5));
     vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
@@ -212,7 +215,7 @@ fn repeated_drain_waits_for_the_claim_of_the_leaver() {
     simulation.set_post_filter(|post| {
         post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
     });
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     assert_leaver_stays(simulation);
     assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
     simulation.set_post_filter(|_| true);
@@ -221,7 +224,7 @@ fn repeated_drain_waits_for_the_claim_of_the_leaver() {
 
 #[test]
 fn leaver_is_retired_after_the_loss_of_the_other_leaver_that_held_the_stranded_row() {
-    let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+    let config = Config { schedule: create_config(GENESIS_VERSION).schedule, ..Config::new(0, 12) };
     let simulation = &mut start_with_payments(config, 1);
     let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
     let other = simulation.network().auditors().find(|id| !holders.contains(id)).unwrap();
@@ -236,7 +239,7 @@ fn leaver_is_retired_after_the_loss_of_the_other_leaver_that_held_the_stranded_r
 
 #[test]
 fn leaver_with_more_stranded_rows_than_the_ledger_tracks_is_retired_after_their_repair() {
-    let simulation = &mut start_with_payments(create_config(true), 1100);
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1100);
     for auditor in LOST {
         let vault = simulation.get_vault(auditor);
         vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
@@ -253,7 +256,8 @@ fn leaver_with_more_stranded_rows_than_the_ledger_tracks_is_retired_after_their_
 #[test]
 fn absent_leaver_is_not_retired_while_it_may_hold_a_stranded_row() {
     for holds_row in [true, false] {
-        let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+        let config =
+            Config { schedule: create_config(GENESIS_VERSION).schedule, ..Config::new(0, 12) };
         let simulation = &mut start_with_payments(config, 1);
         let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
         let other = simulation.network().auditors().find(|id| !holders.contains(id)).unwrap();
@@ -273,7 +277,8 @@ fn absent_leaver_is_not_retired_while_it_may_hold_a_stranded_row() {
 
 #[test]
 fn rows_of_totals_keep_a_leaver_but_count_as_no_transactions() {
-    let simulation = &mut start_with_payments(create_config(true), PAYMENT_COUNT as usize);
+    let simulation =
+        &mut start_with_payments(create_config(GENESIS_VERSION), PAYMENT_COUNT as usize);
     start_checkpoints(simulation);
     simulation.run_for(20_000);
     let totals_count = simulation.list_rows().range(TOTALS_START..).count() as u64;
@@ -303,13 +308,13 @@ fn rows_of_totals_keep_a_leaver_but_count_as_no_transactions() {
 /// The ledger records the leaver's loss only after the drain has started.
 #[test]
 fn repeated_drain_waits_for_a_leaver_that_starts_without_its_disk() {
-    let simulation = &mut start_with_payments(create_config(false), 1);
+    let simulation = &mut start_with_payments(create_config(2), 1);
     simulation.back_up_disk(LEAVER);
     strand_leaver(simulation);
     simulation.set_post_filter(|post| {
         post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
     });
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     simulation.run_for(1000);
     assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
     erase_disks(simulation, &[LEAVER]);
@@ -324,7 +329,7 @@ fn repeated_drain_waits_for_a_leaver_that_starts_without_its_disk() {
 #[test]
 #[should_panic(expected = "the leaver is retired")]
 fn known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
-    let simulation = &mut start_with_payments(create_config(true), 1);
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
     simulation.back_up_disk(LEAVER);
     erase_disks(simulation, &[&[LEAVER], &LOST[..]].concat());
     simulation.run_for(5000);
@@ -335,7 +340,7 @@ fn known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
 #[test]
 #[should_panic(expected = "the only holder is retired")]
 fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row() {
-    let config = Config { schedule: create_config(true).schedule, ..Config::new(0, 12) };
+    let config = Config { schedule: create_config(GENESIS_VERSION).schedule, ..Config::new(0, 12) };
     let simulation = &mut start_with_payments(config, 1);
     let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
     erase_disks(simulation, &holders[1..]);
@@ -348,7 +353,10 @@ fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row
 
 /// Drains [`LEAVER`] and `other_leavers` with more stranded rows than the ledger tracks, which then expire.
 fn expire_untracked_rows(other_leavers: &[AuditorId]) {
-    let config = Config { spare_auditor_firms: vec![FirmId(0), FirmId(1)], ..create_config(true) };
+    let config = Config {
+        spare_auditor_firms: vec![FirmId(0), FirmId(1)],
+        ..create_config(GENESIS_VERSION)
+    };
     let simulation = &mut start_with_payments(config, 1100);
     let run_checkpoints = |simulation: &mut Simulation| {
         for _ in 0..3 {

@@ -24,7 +24,7 @@ pub(super) struct CorruptionRepairs {
 
 impl CorruptionRepairs {
     pub(super) fn record_inconsistent_runs(&mut self, context: &Context<'_>, suspect_count: usize) {
-        if context.network.has_revised_rules() {
+        if context.network.protocol().attributes_job_faults {
             self.suspect_count += suspect_count as u64;
         }
     }

@@ -108,8 +108,10 @@ impl Checkpoints {
         retry.cancel_repair(resharing);
         self.held_totals.discard_tagged();
         // The plan can have the earlier policy of a date that is cut off.
-        let policy =
-            context.policy.filter(|_| context.network.has_revised_rules()).unwrap_or(plan.policy);
+        let policy = context
+            .policy
+            .filter(|_| context.network.protocol().has_policy_per_date)
+            .unwrap_or(plan.policy);
         let task = self.create_task(context, days, plan.positions, policy);
         self.task = Some(Task { uses_fallback, ..task });
     }

@@ -75,7 +75,7 @@ struct Task {
     /// The attempts that failed with an unresponsive or late committee member.
     late_attempt_count: u32,
     uses_fallback: bool,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     corruption_repairs: CorruptionRepairs,
 }
 
@@ -99,7 +99,7 @@ pub(crate) struct Checkpoints {
     held_totals: HeldTotals,
     /// From the end of `fallback` on.
     skipped: SkippedPositions,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) totals_write_off_count: u64,
 }
 
@@ -197,7 +197,7 @@ impl Checkpoints {
         };
         // The checkpoint of a date with an earlier policy has left out the verdicts of the open dates.
         let is_outdated = |policy: PolicyId| {
-            context.network.has_revised_rules()
+            context.network.protocol().has_policy_per_date
                 && (1..policy.version).contains(&self.policy_version)
                 && days.has_payments()
         };

@@ -19,7 +19,7 @@ pub(super) struct WallClock {
     /// The latest time that the clocks of a quorum of firms have reached.
     pub(super) time: Option<WallTime>,
     /// The [`ClockReading::height`] of each of `attestations`, unless it is 0.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     heights: BTreeMap<FirmId, u64>,
 }
 

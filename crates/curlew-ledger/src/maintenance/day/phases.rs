@@ -33,7 +33,7 @@ pub(super) struct Progress {
     pub(super) currency_count: usize,
     /// The policy at the cut-off, whose daily limits hold for the date from then on. With `None`, those of
     /// the policy in force do.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) policy: Option<PolicyId>,
 }
 
@@ -144,12 +144,12 @@ impl Days {
 
     /// Takes every step that needs no checkpoint.
     pub(in crate::maintenance) fn advance(&mut self, context: &mut Context<'_>) {
-        self.has_total_close_order = context.network.has_revised_rules();
+        self.has_total_close_order = context.network.protocol().closes_dates_in_order;
         let has_new_member = std::mem::take(&mut self.members.has_new_member);
         if self.is_replaying_version_1 {
             return;
         }
-        if context.network.has_revised_rules() {
+        if context.network.protocol().has_extended_write_offs {
             self.written_off.announce_revisions(context);
         }
         if let Some(time) = self.clock.time {

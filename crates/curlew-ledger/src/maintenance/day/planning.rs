@@ -171,7 +171,9 @@ impl Days {
 
     /// Records that `plan` is stored, and moves the dates that it names to their next phases.
     pub(in crate::maintenance) fn finish_plan(&mut self, context: &mut Context<'_>, plan: &Plan) {
-        if let Some(policy) = context.policy.filter(|_| context.network.has_revised_rules()) {
+        if let Some(policy) =
+            context.policy.filter(|_| context.network.protocol().has_policy_per_date)
+        {
             self.record_verdicts(plan, policy);
         }
         self.merge_counts(plan.positions.end);
@@ -180,7 +182,7 @@ impl Days {
         }
         if let Some(date) = plan.closed_date {
             let is_lost = |it: &&FinalCheck| {
-                context.network.has_revised_rules()
+                context.network.protocol().has_extended_write_offs
                     && self.written_off.covers_statement(it.group, it.revision)
             };
             let lost = Vec::from_iter(plan.finals.iter().filter(is_lost));

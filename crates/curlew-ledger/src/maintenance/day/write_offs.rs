@@ -19,7 +19,7 @@ pub(super) struct WrittenOffGroups {
     /// The highest revision of a statement with a written-off part.
     revisions: BTreeMap<Group, u16>,
     /// The entries of `revisions` that an event has announced. Only the revised rules announce any.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     announced_revisions: BTreeMap<Group, u16>,
 }
 
@@ -70,7 +70,7 @@ impl Days {
     pub(in crate::maintenance) fn check_write_off(
         &self,
         transaction: &LostTransaction,
-        has_revised_rules: bool,
+        has_extended_write_offs: bool,
     ) -> Result<(), String> {
         let &LostTransaction { position, member, terms } = transaction;
         let matches = match self.find_pending(position) {
@@ -80,7 +80,7 @@ impl Days {
             }
             None => {
                 terms.kind != TransactionKind::Payment
-                    || has_revised_rules && self.is_closed(terms.settlement_date)
+                    || has_extended_write_offs && self.is_closed(terms.settlement_date)
                     || (self.groups.get(&Group::new(member, terms)))
                         .is_some_and(|state| state.count_payments(position + 1) > 0)
             }

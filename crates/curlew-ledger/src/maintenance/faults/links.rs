@@ -45,7 +45,7 @@ impl LinkReports {
         peers: [Vec<AuditorId>; 2],
     ) {
         let is_latest = self.0.get(&reporter).is_none_or(|report| report.job < job);
-        if main_path.network.has_revised_rules() && is_latest {
+        if main_path.network.protocol().attributes_job_faults && is_latest {
             let is_current = |id| main_path.network.is_current(NodeId::Auditor(id));
             let is_valid = |&id: &AuditorId| {
                 id != reporter && is_current(id) && !main_path.is_unresponsive(id)

@@ -101,9 +101,9 @@ pub(super) struct FaultTable {
     /// Latest first.
     failures: VecDeque<Failure>,
     failure_count: u64,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) links: LinkReports,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) tag_checks: TagCheckHistory,
 }
 

@@ -30,7 +30,7 @@ impl Membership {
         days: &mut Days,
         member: MemberId,
     ) -> Result<(), RosterError> {
-        if !context.network.has_revised_rules() {
+        if !context.network.protocol().drains_members {
             return self.finish_removal(context, days, member);
         }
         self.stage_changes(context, &[RosterChange::DrainMember(member)])?;

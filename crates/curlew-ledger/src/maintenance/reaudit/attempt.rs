@@ -140,9 +140,10 @@ impl JobProtocol for Attempt {
             Step::Claiming(round) if round.is_closed(context) => {
                 let absent_firm_count = count_firms(context.network, round.list_absent());
                 // Another claim round costs less than resharing the rows of so many late auditors.
-                let is_revised = context.network.has_revised_rules();
-                let late =
-                    round.list_absent().filter(|&id| !(is_revised && context.is_unresponsive(id)));
+                let skips_absent = context.network.protocol().preempts_reaudits;
+                let late = round
+                    .list_absent()
+                    .filter(|&id| !(skips_absent && context.is_unresponsive(id)));
                 if count_firms(context.network, late) >= THRESHOLD {
                     return Some(Transition::End(Progress::default()));
                 }

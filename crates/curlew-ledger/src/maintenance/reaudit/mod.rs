@@ -76,7 +76,7 @@ pub(crate) struct Reaudits {
     reaudits: Vec<Reaudit>,
     policies: PolicyHistory,
     baselines: BTreeMap<Rule, Baselines>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     expired_prefix: ExpiredPrefix,
 }
 
@@ -98,8 +98,11 @@ impl Reaudits {
             return Err("no stored transaction is in the range".into());
         }
         // Expired payments count as stranded. Positions start at 1.
-        let min_start =
-            if context.network.has_revised_rules() { 1 } else { resharing.retained_start };
+        let min_start = if context.network.protocol().tracks_reaudit_gaps {
+            1
+        } else {
+            resharing.retained_start
+        };
         let range = range.start.max(min_start)..end;
         let others = self.reaudits.iter().filter(|reaudit| reaudit.rule_version() != rule_version);
         if others.filter(|reaudit| !reaudit.is_finished()).count() >= MAX_UNFINISHED_COUNT {
@@ -180,16 +183,16 @@ impl Reaudits {
         for reaudit in &mut self.reaudits {
             let baselines = self.baselines.entry(reaudit.rule_version().rule).or_default();
             reaudit.advance_jobs(context, resharing, baselines);
-            if context.network.has_revised_rules() && resharing.has_checkpoint_request() {
+            if context.network.protocol().preempts_reaudits && resharing.has_checkpoint_request() {
                 reaudit.preempt_jobs(context);
             }
-            if context.network.has_revised_rules() {
+            if context.network.protocol().tracks_reaudit_gaps {
                 reaudit.remove_expired(context, resharing, &self.expired_prefix);
                 reaudit.count_stranded(context);
                 reaudit.retry_stranded(context);
             }
         }
-        if context.network.has_revised_rules() {
+        if context.network.protocol().tracks_reaudit_gaps {
             self.expired_prefix.advance(context, resharing.retained_start);
         }
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };

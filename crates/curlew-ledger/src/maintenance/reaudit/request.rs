@@ -74,12 +74,12 @@ pub(super) struct Reaudit {
     itemized_until_ms: u64,
     multiplication_budget: u64,
     /// Positions that get no verdict. They are pending until `stranded_count` includes their payments.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     skipped: VecDeque<ReauditTask>,
     /// The time of the first preemption since a job last ran to its end.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     first_preemption_ms: Option<u64>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded: stranded::StrandedPayments,
 }
 
@@ -326,7 +326,7 @@ impl Reaudit {
         self.first_preemption_ms = None;
         self.status.verdict_count += progress.verdict_count;
         self.status.failure_count += progress.failure_count;
-        if !context.network.has_revised_rules() {
+        if !context.network.protocol().tracks_reaudit_gaps {
             self.status.stranded_count += progress.stranded_count;
         } else if progress.undecided.is_some() {
             let positions = task.details.clone().unwrap_or_else(|| task.range.clone().collect());

@@ -54,7 +54,8 @@ pub(super) fn record_summary(
     )?;
     // Like an itemized verdict, a summary needs 7 firms. That follows from the above only among 10.
     let signers = signed.signatures.iter().map(|&(auditor, _)| auditor);
-    if context.network.has_revised_rules() && count_firms(context.network, signers) < COMMITTEE_SIZE
+    if context.network.protocol().requires_seven_summary_signers
+        && count_firms(context.network, signers) < COMMITTEE_SIZE
     {
         return None;
     }

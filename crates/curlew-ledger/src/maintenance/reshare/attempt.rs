@@ -50,15 +50,15 @@ pub(super) struct Attempt {
     step: Step,
     pub(super) assignment: Assignment,
     /// The posts [`ResharePost::OldSharesReceived`].
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     share_receipts: BTreeMap<AuditorId, PositionSet>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     is_checkpoint_request: bool,
     /// The posts [`ResharePost::NoFurtherHolder`].
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     rows_without_further_holder: BTreeMap<AuditorId, PositionSet>,
     /// Measures the current step.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     stopwatch: Stopwatch,
 }
 
@@ -96,7 +96,7 @@ impl JobProtocol for Attempt {
                 round.add_post(now, auditor, *stored)
             }
             (Step::Storing(round), ResharePost::StoredWithInconsistency(stored, mut holders))
-                if context.network.has_revised_rules() =>
+                if context.network.protocol().attributes_job_faults =>
             {
                 holders.single_candidates.truncate(THRESHOLD + 1);
                 holders.pair_candidates.truncate(COMMITTEE_SIZE);
@@ -104,14 +104,14 @@ impl JobProtocol for Attempt {
                 round.add_post(now, auditor, *stored)
             }
             (Step::CheckingTags { .. }, ResharePost::OldSharesReceived(positions))
-                if context.network.has_revised_rules() =>
+                if context.network.protocol().attributes_job_faults =>
             {
                 self.share_receipts.insert(auditor, positions);
             }
             (
                 Step::Storing(_) | Step::CheckingTags { .. },
                 ResharePost::NoFurtherHolder(positions),
-            ) if context.network.has_revised_rules() => {
+            ) if context.network.protocol().tracks_stranded_rows => {
                 self.rows_without_further_holder.insert(auditor, positions);
             }
             (Step::CheckingTags { round, .. }, ResharePost::TagsChecked(results)) => {
@@ -140,10 +140,10 @@ impl JobProtocol for Attempt {
         let (now, timeout_ms) = (context.now, self.task.get_receive_timeout());
         // An absence counts toward an eviction, so no proposer may cause one, even on a clock that is 10% slow.
         self.stopwatch.record_block(now, context.proposer);
-        let may_time_out = !context.network.has_revised_rules()
+        let may_time_out = !context.network.protocol().schedules_campaigns_fairly
             || self.stopwatch.compute_elapsed_ms(context.network)
                 >= timeout_ms * 10 / 9 + POST_LATENCY_MS;
-        let timeout_ms = match context.network.has_revised_rules() {
+        let timeout_ms = match context.network.protocol().schedules_campaigns_fairly {
             true => add_drift_margin(timeout_ms),
             false => timeout_ms,
         };
@@ -272,7 +272,9 @@ impl Attempt {
             progress.inconsistent_firms = self.evidence.list_inconsistent_firms(context.network);
             progress.inconsistent_pairs = self.evidence.list_inconsistent_pairs(context.network);
             // The reports then name the victims of a liar too, and the fault table tells them apart.
-            if context.network.has_revised_rules() && progress.named_firms.len() >= THRESHOLD {
+            if context.network.protocol().attributes_job_faults
+                && progress.named_firms.len() >= THRESHOLD
+            {
                 let excluded = self.assignment.excluded.iter();
                 let firms = Vec::from_iter(excluded.filter_map(|&id| context.network.get_firm(id)));
                 if firms.iter().any(|firm| progress.named_firms.contains_key(firm)) {
@@ -294,7 +296,7 @@ impl Attempt {
         tag_results: &BTreeMap<AuditorId, TagResults>,
     ) {
         let (network, now_ms) = (context.network, context.now.time_ms);
-        if context.network.has_revised_rules() {
+        if context.network.protocol().attributes_job_faults {
             let conflicts = self.evidence.list_conflicts(network);
             context.fault_table.record_failure(now_ms, CommitteeKind::Row, conflicts);
         }
@@ -373,7 +375,7 @@ impl Attempt {
         let conflicting = self.list_reported(context, tag_results, |post| &post.conflicting);
         let unchecked = self.list_reported(context, stored, |post| &post.unverified);
         let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
-        let markable = match context.network.has_revised_rules() {
+        let markable = match context.network.protocol().attributes_job_faults {
             true => conflicting.subtract(&failed_tags),
             false => conflicting.clone(),
         };
@@ -387,7 +389,7 @@ impl Attempt {
         let unverified = forced.subtract(&forced.subtract(&positions));
         let checked = seats.select_complete(tagged);
         let aborted = checked.subtract(&passed).subtract(&failed_tags);
-        if context.network.has_revised_rules() && !checked.is_empty() {
+        if context.network.protocol().attributes_job_faults && !checked.is_empty() {
             context.fault_table.tag_checks.record_job(
                 context.network,
                 context.now.time_ms,

@@ -43,10 +43,10 @@ pub(crate) struct Scope {
     /// For a checkpoint's repair, a ledger time and the repair mode of the jobs that start after it.
     pub(crate) deadline: Option<(u64, RepairMode)>,
     /// Whether an earlier drain of `avoided` has found stranded rows.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(crate) is_repeated_drain: bool,
     /// Whether a drain also counts the stranded rows that its leavers do not claim.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(crate) counts_all_stranded_rows: bool,
 }
 
@@ -103,7 +103,7 @@ pub(super) struct Campaign {
     /// The confirmed time at that height.
     pub(super) last_start_ms: u64,
     /// The jobs that have failed to move any of their rows since the last one that moved a row.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     failed_job_count: u64,
 }
 
@@ -240,7 +240,7 @@ impl Campaign {
     /// Returns the key by which starved campaigns are ordered. Many campaigns can retry the same row that
     /// cannot move, and one that makes progress must not wait for all of them before each job.
     pub(super) fn get_queue_key(&self, context: &Context<'_>) -> u64 {
-        if context.network.has_revised_rules() {
+        if context.network.protocol().schedules_campaigns_fairly {
             let penalty_ms = MAX_PENALTY_MS.min(self.failed_job_count * FAILED_JOB_PENALTY_MS);
             return self.last_start_ms + penalty_ms;
         }
@@ -357,7 +357,9 @@ impl Campaign {
         if progress.moved_count > 0 {
             self.window.record_job(progress.majority_ms);
             self.failed_job_count = 0;
-        } else if progress.exception_count > 0 && context.network.has_revised_rules() {
+        } else if progress.exception_count > 0
+            && context.network.protocol().schedules_campaigns_fairly
+        {
             self.failed_job_count += 1;
         }
         if let Some(remainder) = progress.remainder.clone() {
@@ -374,7 +376,7 @@ impl Campaign {
         }
         let status = &mut self.status;
         let is_totals_task =
-            task.range.start >= TOTALS_START && context.network.has_revised_rules();
+            task.range.start >= TOTALS_START && context.network.protocol().tracks_stranded_rows;
         status.moved_count += progress.moved_count;
         status.moved_totals_count += if is_totals_task { progress.moved_count } else { 0 };
         status.unverified_count += progress.unverified_count;
@@ -411,7 +413,7 @@ impl Campaign {
             return;
         }
         task.details.exception_count = exception_count;
-        if context.network.has_revised_rules() && progress.exception_count > 0 {
+        if context.network.protocol().schedules_campaigns_fairly && progress.exception_count > 0 {
             task.details.first_failure_ms.get_or_insert(context.now.time_ms);
         }
         // A checkpoint or a re-audit waits for a request, and has its own reason to avoid an auditor.

@@ -106,7 +106,7 @@ impl Resharing {
         campaign: &Campaign,
     ) {
         let Purpose::Corruption(auditor) = campaign.status.purpose else { return };
-        if campaign.status.stranded_count == 0 || !context.network.has_revised_rules() {
+        if campaign.status.stranded_count == 0 || !context.network.protocol().tracks_stranded_rows {
             return;
         }
         let start_height = campaign.losses.get_first_generation(auditor);

@@ -23,7 +23,7 @@ pub(super) struct Evidence {
     /// The new holders' reports, unless the network was the likelier cause of the failures.
     pub(super) reports: Vec<(AuditorId, Blame)>,
     /// By new holder, the old holders among which it has found a wrong value that it cannot attribute.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) inconsistent_holders: BTreeMap<AuditorId, Inconsistency>,
 }
 

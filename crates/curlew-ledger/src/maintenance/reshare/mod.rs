@@ -81,16 +81,16 @@ pub(crate) struct Resharing {
     missing_seats: [Option<Range<u64>>; 2],
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     deferred_repairs: BTreeMap<AuditorId, DeferredRepair>,
     /// Whether a loss was withdrawn since the last block without a loss campaign.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     has_withdrawn_loss: bool,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     disputes: Disputes,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     stranded_rows: StrandedRows,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     stranded_corruption: StrandedCorruption,
 }
 
@@ -139,7 +139,7 @@ fn truncate_finished(network: &Network, finished: &mut VecDeque<CampaignStatus>)
     let refresh = finished.iter().find(|it| it.purpose == Purpose::Refresh).map(|it| it.id);
     let is_current = |&auditor: &AuditorId| network.is_current(NodeId::Auditor(auditor));
     let is_needed = |campaign: &CampaignStatus| match &campaign.purpose {
-        _ if !network.has_revised_rules() => false,
+        _ if !network.protocol().tracks_stranded_rows => false,
         Purpose::Drain(leavers) => campaign.stranded_count > 0 && leavers.iter().any(is_current),
         _ => Some(campaign.id) == refresh,
     };
@@ -341,7 +341,7 @@ impl Resharing {
         context: &mut Context<'_>,
         checkpoint: CheckpointProgress,
     ) {
-        let checkpoint = match context.network.has_revised_rules() {
+        let checkpoint = match context.network.protocol().schedules_campaigns_fairly {
             true => checkpoint,
             false => CheckpointProgress::Timely,
         };
@@ -374,9 +374,9 @@ impl Resharing {
         is_checkpoint_overdue: bool,
     ) {
         let (height, now_ms) = (context.now.height, context.now.confirmed_ms);
-        let is_revised = context.network.has_revised_rules();
+        let is_fair = context.network.protocol().schedules_campaigns_fairly;
         let is_starved = |it: &Campaign| now_ms - it.last_start_ms > STARVATION_TIMEOUT_MS;
-        let starved = self.campaigns.values().filter(|campaign| is_revised && is_starved(campaign));
+        let starved = self.campaigns.values().filter(|campaign| is_fair && is_starved(campaign));
         let max_starved_key = starved.map(|campaign| campaign.get_queue_key(context)).max();
         let get_rank = |campaign: &Campaign| match campaign.get_queue_key(context) {
             // After a failed job, the request of an overdue checkpoint queues by its penalty. Its retry delay
@@ -410,8 +410,7 @@ impl Resharing {
                 let campaign = &self.campaigns[&id];
                 let mut start = campaign.create_start(&task, &self.losses, self.flow_start);
                 // Each pass would time out on the failing row before the rows of the last pass move.
-                if is_revised && self.campaigns.values().any(|it| it.has_failing_task(&task.range))
-                {
+                if is_fair && self.campaigns.values().any(|it| it.has_failing_task(&task.range)) {
                     campaign.widen_selector(&mut start.selector, height);
                 }
                 let attempt = Attempt::start(context, job, campaign, task, start, &self.suspects);

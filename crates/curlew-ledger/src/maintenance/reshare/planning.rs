@@ -54,16 +54,16 @@ pub(super) struct Assignment {
     /// The part of the task that exceeds the job's size limit.
     pub(super) remainder: Option<ReshareTask>,
     /// The result of [`get_abort_limit`].
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) abort_limit: Option<u32>,
     /// Whether an active auditor has posted no claim, or a link between two claimants is broken.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) has_outage: bool,
     /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) needs_census: bool,
     /// For a drain, the highest positions in `stranded_count`.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded_positions: Vec<u64>,
 }
 
@@ -80,11 +80,11 @@ pub(super) struct Planner {
     repair_mode: RepairMode,
     max_row_count: usize,
     /// Whether the job is part of a drain, under the revised rules.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     is_drain: bool,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     is_repeated_drain: bool,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     counts_all_stranded_rows: bool,
 }
 
@@ -125,7 +125,9 @@ fn compute_max_range_length(context: &Context<'_>, receivers: &BTreeSet<AuditorI
         *receiver_counts.entry(context.network.get_firm(receiver)).or_default() += 1;
     }
     match receiver_counts.into_values().min() {
-        Some(count) if context.network.has_revised_rules() => count * MAX_SEAT_COUNT,
+        Some(count) if context.network.protocol().schedules_campaigns_fairly => {
+            count * MAX_SEAT_COUNT
+        }
         _ => u64::MAX,
     }
 }
@@ -158,7 +160,8 @@ impl Planner {
             repair_mode: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
                 .map_or(RepairMode::Normal, |(_, repair_mode)| repair_mode),
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
-            is_drain: network.has_revised_rules() && matches!(status.purpose, Purpose::Drain(_)),
+            is_drain: network.protocol().tracks_stranded_rows
+                && matches!(status.purpose, Purpose::Drain(_)),
             is_repeated_drain: scope.is_repeated_drain,
             counts_all_stranded_rows: scope.counts_all_stranded_rows,
         }
@@ -188,7 +191,7 @@ impl Planner {
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
         // Before the first attempt, the evidence is against a firm's suspects only.
         let may_exclude = |id: &AuditorId| {
-            !network.has_revised_rules()
+            !network.protocol().attributes_job_faults
                 || task.retry.attempt_count > 0
                 || suspects.list().contains(id)
         };
@@ -222,12 +225,13 @@ impl Planner {
                 (id, claims[&id].iter().filter(|&position| is_planned(position)).collect())
             })
             .collect();
-        if network.has_revised_rules() {
+        if network.protocol().attributes_job_faults {
             limit_partial_claims(&mut partial_claims);
         }
         let mut suspects = suspects.list();
         // A lying dealer can make every holder a suspect, which then no longer orders the dealers.
-        if context.network.has_revised_rules() && suspects.iter().any(|id| !receivers.contains(id))
+        if context.network.protocol().attributes_job_faults
+            && suspects.iter().any(|id| !receivers.contains(id))
         {
             suspects.retain(|id| !receivers.contains(id));
         }
@@ -317,7 +321,7 @@ impl Planner {
             .then(|| Vec::from_iter(avoided.iter().map(|id| claims[id].to_cursor())));
         // Whether a row with too few claims is a reason to wait for the absent auditors.
         let mut must_move = |position| {
-            !network.has_revised_rules()
+            !network.protocol().tracks_holdings
                 || !context.inventory.is_empty_position(position)
                     && (leavers_rows.as_mut())
                         .is_none_or(|sets| sets.iter_mut().any(|contains| contains(position)))
@@ -365,7 +369,7 @@ impl Planner {
             stranded.sort_unstable();
             stranded.dedup();
         }
-        if network.has_revised_rules() && !stranded.is_empty() {
+        if network.protocol().tracks_holdings && !stranded.is_empty() {
             let is_confirmed = context.inventory.remove_false_claims(
                 network,
                 job,
@@ -392,7 +396,7 @@ impl Planner {
         }
         assignment.stranded_count = stranded.len() as u64;
         Assignment {
-            may_miss_rows: match network.has_revised_rules() {
+            may_miss_rows: match network.protocol().tracks_stranded_rows {
                 true => {
                     !has_all_claims && bounds.may_miss_rows(absent_firm_count, missing_firm_count)
                 }

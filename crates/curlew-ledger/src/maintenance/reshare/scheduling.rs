@@ -31,8 +31,10 @@ impl Resharing {
             return;
         }
         let running = self.list_running(&Purpose::Refresh);
-        let has_only_retries =
-            |id| context.network.has_revised_rules() && self.campaigns[id].has_only_retries();
+        let has_only_retries = |id| {
+            context.network.protocol().schedules_campaigns_fairly
+                && self.campaigns[id].has_only_retries()
+        };
         if running.last().is_none_or(has_only_retries) {
             running.into_iter().skip(1).for_each(|id| self.cancel_campaign(id));
             self.start_refresh(context);
@@ -44,9 +46,10 @@ impl Resharing {
         if self.missing_seats.iter().all(Option::is_none) {
             return;
         }
-        let (now_ms, is_revised) = (context.now.time_ms, context.network.has_revised_rules());
+        let (now_ms, is_fair) =
+            (context.now.time_ms, context.network.protocol().schedules_campaigns_fairly);
         let running = self.list_running(&Purpose::MissingSeats);
-        let due_ms = match is_revised {
+        let due_ms = match is_fair {
             true => {
                 self.missing_seats_due_ms.unwrap_or(u64::MAX).min(now_ms + MISSING_SEAT_DELAY_MS)
             }
@@ -58,7 +61,7 @@ impl Resharing {
             return;
         }
         let ranges = std::mem::take(&mut self.missing_seats).into_iter().flatten().collect();
-        let is_at_limit = is_revised && running.len() >= MAX_MISSING_SEAT_CAMPAIGN_COUNT;
+        let is_at_limit = is_fair && running.len() >= MAX_MISSING_SEAT_CAMPAIGN_COUNT;
         match running.last().filter(|_| is_at_limit).and_then(|id| self.campaigns.get_mut(id)) {
             Some(campaign) => campaign.add_ranges(context, ranges),
             None => {

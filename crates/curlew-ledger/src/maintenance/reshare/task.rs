@@ -89,27 +89,27 @@ pub(super) struct ReshareDetails {
     /// The most rows whose tags have failed in one attempt.
     pub(super) failed_tag_count: u64,
     /// The ledger time at which an attempt first failed to move a row.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) first_failure_ms: Option<u64>,
     /// Those of [`Progress::inconsistent_firms`] that no attempt has omitted yet.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     inconsistent_firms: Vec<FirmId>,
     /// The strategy that follows those attempts.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     deferred_strategy: Strategy,
     /// Those of [`Progress::inconsistent_pairs`] that no attempt has omitted yet.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     inconsistent_pairs: Vec<[FirmId; 2]>,
     /// How many of them are omitted before `deferred_strategy`.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     remaining_pair_count: u8,
     /// The sum of [`Progress::named_firms`] over all attempts since `first_failure_ms`.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     report_counts: BTreeMap<FirmId, u64>,
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) aborts: AbortHistory,
     /// The consecutive attempts that were complete, except that their stranded rows needed a census.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) unconfirmed_attempt_count: u32,
 }
 

@@ -57,7 +57,7 @@ impl Window {
         };
         let firm_sizes = network.firms().map(count_auditors).filter(|&count| count > 0);
         let max_row_count = match firm_sizes.min() {
-            Some(auditor_count) if network.has_revised_rules() => {
+            Some(auditor_count) if network.protocol().schedules_campaigns_fairly => {
                 auditor_count * MAX_RECEIVED_ROW_COUNT
             }
             _ => u64::MAX,

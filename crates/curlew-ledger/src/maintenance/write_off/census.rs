@@ -63,13 +63,13 @@ pub(super) struct Census {
     /// no absent holder.
     pub(super) attended: BTreeSet<u64>,
     /// Whether `remaining` covers the transactions without a verdict.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     is_counting_undecided: bool,
     /// Whether the count of the totals has reached those that the latest were computed from.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     is_counting_fallback: bool,
     /// The number of flows without any claim that release 0.1.0 may have refused, and the first of them.
-    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    #[serde(with = "curlew_messages::codec::since_v3")]
     unclaimed: (u64, Blockage),
 }
 
@@ -134,14 +134,14 @@ impl Census {
         }
         if self.remaining.is_empty()
             && self.blockage.are_totals_lost
-            && context.network.has_revised_rules()
+            && context.network.protocol().has_extended_write_offs
             && !std::mem::replace(&mut self.is_counting_fallback, true)
         {
             self.remaining = checkpoints.get_inputs(true).totals;
         }
         if self.remaining.is_empty() {
             self.has_counted_totals = true;
-            if !context.network.has_revised_rules() {
+            if !context.network.protocol().has_extended_write_offs {
                 self.classify_undecided(context, losses, previously_attended);
             }
             self.select_remaining(context, checkpoints, is_stalled, 0);
@@ -159,7 +159,8 @@ impl Census {
     ) {
         let position_count = totals.end - totals.start + flows.end - flows.start;
         let unlisted_count = position_count.saturating_sub(row_count + skipped.len() as u64);
-        let may_be_refused = unlisted_count > 0 && context.network.has_revised_rules();
+        let may_be_refused =
+            unlisted_count > 0 && context.network.protocol().has_extended_write_offs;
         let ((unclaimed_count, unclaimed), mut is_skipped) =
             (&mut self.unclaimed, skipped.to_cursor());
         for ShortRow { position, has_claim, is_lost } in
@@ -195,7 +196,7 @@ impl Census {
             waiting.remove(&Blockage::TOTALS_POSITION);
         } else if is_lost {
             *are_totals_lost = true;
-        } else if context.network.has_revised_rules()
+        } else if context.network.protocol().has_extended_write_offs
             && is_stalled
             && lost.is_empty()
             && !absent.is_empty()
@@ -214,7 +215,7 @@ impl Census {
     ) {
         let positions = context.undecided.iter().map(|transaction| transaction.position);
         let bounds = positions.clone().find(|&position| position >= start).zip(positions.max());
-        let bounds = bounds.filter(|_| context.network.has_revised_rules());
+        let bounds = bounds.filter(|_| context.network.protocol().has_extended_write_offs);
         self.is_counting_undecided = bounds.is_some();
         if let Some((first, last)) = bounds {
             self.remaining = first..last + 1;

@@ -59,7 +59,8 @@ impl WriteOffs {
             |event: &MaintenanceEvent| matches!(event, MaintenanceEvent::Checkpointed(_));
         // A write-off plans the checkpoint again, which resets its attempts although other rows are still lost.
         let is_stalled = checkpoints.is_stalled()
-            || context.network.has_revised_rules() && !self.blockage.lost.is_subset(&self.attended);
+            || context.network.protocol().has_extended_write_offs
+                && !self.blockage.lost.is_subset(&self.attended);
         if !is_stalled && context.undecided.is_empty() || context.events.iter().any(is_stored) {
             return self.discard_census(context);
         }
@@ -99,7 +100,7 @@ impl WriteOffs {
                     "position {position} is not lost: it may still have 4 holders, or no checkpoint needs it"
                 ));
             }
-            days.check_write_off(transaction, context.network.has_revised_rules())?;
+            days.check_write_off(transaction, context.network.protocol().has_extended_write_offs)?;
             settled.extend(is_settled.then_some(position));
         }
         transactions.iter().for_each(|transaction| days.write_off(transaction));

@@ -160,6 +160,9 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
         RosterChange::StartEpoch(epoch) => format!("start ledger epoch {epoch}"),
         RosterChange::StartLanes => "draw committees in lanes".to_owned(),
         RosterChange::StartRevisedRules { .. } => "start the revised ledger rules".to_owned(),
+        RosterChange::StartProtocolVersion { version, .. } => {
+            format!("start protocol version {version}")
+        }
         RosterChange::AddMember { member, first_date } => {
             describe_new_member(member, Some(*first_date))
         }

@@ -53,10 +53,10 @@ pub struct CampaignStatus {
     /// The ledger time of the end.
     pub end_time_ms: Option<u64>,
     /// The rows of totals in `moved_count`, from the revised rules on.
-    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    #[serde(with = "crate::codec::since_v3")]
     pub moved_totals_count: u64,
     /// The rows of totals in `stranded_count`, from the revised rules on.
-    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    #[serde(with = "crate::codec::since_v3")]
     pub stranded_totals_count: u64,
 }
 

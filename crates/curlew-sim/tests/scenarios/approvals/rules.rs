@@ -1,10 +1,10 @@
 //! One scripted case for each rule.
 
-use curlew_messages::NodeId;
 use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::maintenance::Approval;
 use curlew_messages::maintenance::ApprovalOutcome::*;
 use curlew_messages::roster::Status;
+use curlew_messages::{NodeId, ProtocolVersion};
 use curlew_rules::{MemberId, SettlementDate};
 use curlew_sim::Simulation;
 
@@ -120,7 +120,7 @@ fn approval_expires_after_a_week_without_any_other_change() {
 
 #[test]
 fn upgrade_voids_pending_approvals_and_remembers_decisions() {
-    let mut simulation = start_simulation(Config { has_revised_rules: false, ..Config::new(0, 8) });
+    let mut simulation = start_simulation(Config { genesis_version: 2, ..Config::new(0, 8) });
     let [first, second, pending] =
         [1, 2, 3].map(|it| Motion::ChangeSchedule(vec![Setting::Retention(Some(it << 30))]));
     for motion in [&first, &second] {
@@ -139,7 +139,7 @@ fn upgrade_voids_pending_approvals_and_remembers_decisions() {
         EntryBody::Approval(Approval { firm: FirmId(it), height, motion: pending.clone() })
     }));
     assert_eq!(add_entries(&mut simulation, &approvals[..4]).pending_motions.len(), 1);
-    simulation.activate_revised_rules();
+    simulation.activate_latest_version();
     let height = add_entries(&mut simulation, &approvals).height;
     let late_runs = Vec::from_iter((0..8).map(|firm| {
         let request = ApprovalRequest::new(FirmId(firm), height, Proposal::Motion(first.clone()));
@@ -151,7 +151,7 @@ fn upgrade_voids_pending_approvals_and_remembers_decisions() {
 
 #[test]
 fn reaudit_from_before_the_upgrade_is_repeatable_after_a_change_of_the_other_rule() {
-    let fixture = Fixture::new(&Config { has_revised_rules: false, ..Config::new(0, 8) });
+    let fixture = Fixture::new(&Config { genesis_version: 2, ..Config::new(0, 8) });
     let mut chain = Chain { ledger: Ledger::new(fixture.network.clone()), fixture, height: 0 };
     let execute_entries = |chain: &mut Chain, bodies: Vec<EntryBody>| {
         let entries = Vec::from_iter(bodies.into_iter().map(|it| chain.fixture.sign_entry(it)));
@@ -169,10 +169,10 @@ fn reaudit_from_before_the_upgrade_is_repeatable_after_a_change_of_the_other_rul
     execute_entries(&mut chain, approvals.map(EntryBody::Approval).collect());
     let attestations = Vec::from_iter(chain.fixture.network.firms().map(|firm| {
         let keystore = chain.fixture.get_keystore(NodeId::Ledger(firm));
-        ReleaseAttestation::sign(&chain.fixture.network, firm, &*keystore)
+        ReleaseAttestation::sign(&chain.fixture.network, ProtocolVersion::LATEST, firm, &*keystore)
     }));
     let activation = Activation { firm: FirmId(0), attestations };
-    execute_entries(&mut chain, vec![EntryBody::Activation(activation)]);
+    execute_entries(&mut chain, vec![EntryBody::Activation(ProtocolVersion::LATEST, activation)]);
     chain.advance_time(&[0; 2]);
 
     chain.pass_command(&Command::Limits(vec![create_limit_row(1)]));
@@ -189,7 +189,7 @@ fn refresh_after_the_upgrade_follows_an_earlier_one_only_as_a_late_approval() {
     for (has_pending_refresh, firm, expected_count) in
         [(true, 0, 1), (true, 7, 1), (false, 0, 1), (false, 7, 0)]
     {
-        let config = Config { has_revised_rules: false, ..Config::new(0, 8) };
+        let config = Config { genesis_version: 2, ..Config::new(0, 8) };
         let (mut simulation, firm) = (start_simulation(config), FirmId(firm));
         simulation.approve_motion(&Motion::Refresh);
         simulation.run_for(1500);
@@ -199,7 +199,7 @@ fn refresh_after_the_upgrade_follows_an_earlier_one_only_as_a_late_approval() {
             simulation.add_entry(simulation.fixture().sign_entry(body));
             simulation.run_for(1500);
         }
-        simulation.activate_revised_rules();
+        simulation.activate_latest_version();
         simulation.run_for(1500);
         let height = simulation.get_status().height;
         let request = ApprovalRequest::new(firm, height, Proposal::Motion(Motion::Refresh));

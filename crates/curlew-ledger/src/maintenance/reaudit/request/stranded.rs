@@ -62,7 +62,7 @@ pub(in crate::maintenance::reaudit) struct StrandedPayments {
 
 impl StrandedPayments {
     pub(super) fn new(context: &Context<'_>) -> Self {
-        Self { has_positions: context.network.has_revised_rules(), ..Self::default() }
+        Self { has_positions: context.network.protocol().tracks_reaudit_gaps, ..Self::default() }
     }
 }
 
