@@ -15,14 +15,13 @@ use std::sync::Arc;
 use curlew_crypto::{Keystore, PublicKey, Secret};
 use curlew_indexer::index::{Index, Table};
 use curlew_indexer::{GroupRow, SessionId};
-use curlew_messages::Network;
 use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::roster::RosterChange;
+use curlew_messages::{Network, codec};
 use curlew_rules::MemberId;
 
-use crate::GatewayError;
-use crate::tags::derive_group_key;
+use crate::error::GatewayError;
 
 /// Starts every nonce, which tells the sessions of this release from those of 0.1.0.
 pub const NONCE_PREFIX: &[u8; 4] = b"log2";
@@ -142,4 +141,9 @@ impl GroupKeys {
     ) -> Secret {
         derive_group_key(network, self.0.get(&group).map_or(current, Arc::as_ref), group)
     }
+}
+
+/// Returns the key that authenticates the flows of `group`, if that began under `keystore`.
+pub(crate) fn derive_group_key(network: &Network, keystore: &dyn Keystore, group: Group) -> Secret {
+    keystore.derive_secret("gateway/group-key", &codec::encode(&(network.id(), group)))
 }

@@ -4,14 +4,27 @@
 //! It keeps no plaintext, seed or share on disk. After a start it opens a new session on the ledger
 //! and waits for its earlier batches to be decided, so the index is complete before it admits a
 //! payment.
+//!
+//! [`Gateway`] routes each input to a part. A part owns its state, and borrows only parts above it:
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `ledger` | follows the ledger, and keeps the index and the session |
+//! | `submission` | commits and deals payments, and counts their votes |
+//! | `verdict_durability` | keeps served verdicts final while the ledger does not record them |
+//! | `reads` | answers lookups, and assembles certificates and totals |
+//! | `admission` | decides what a request does with each payment or statement |
+//! | `replicas` | forwards requests to the owners of their shards, and takes over from failed ones |
 
 mod admission;
+mod advice_log;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
 mod error;
 mod keys;
 mod ledger;
 mod ledger_events;
+mod queries;
 mod reads;
 mod replicas;
 mod requests;
@@ -19,68 +32,59 @@ mod submission;
 mod tags;
 mod verdict_durability;
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_beacon::BeaconKeyCertificate;
-use curlew_follower::LoadedPolicy;
-use curlew_follower::stages::Stage;
-use curlew_indexer::SessionId;
+use curlew_follower::recency::ReadBarrier;
 use curlew_indexer::index::Index;
 use curlew_messages::entry::Tag;
-use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::relay::TunnelEvent;
+use curlew_messages::shards::ReplicaId;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 
-pub use self::admission::payments::Rejection;
+use self::admission::Admitter;
+pub use self::admission::{Admission, Rejection};
+pub use self::advice_log::{
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, SealedTransaction,
+};
 pub use self::error::GatewayError;
 pub use self::keys::{
     MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce, parse_session_nonce,
 };
 use self::ledger::LedgerView;
-use self::ledger::catch_up::CatchUp;
+pub use self::ledger::sessions::ReplicaConfig;
 use self::ledger::sessions::Session;
+use self::reads::Reader;
 pub use self::reads::certificates::{AssemblyError, CertificateAssembler};
 pub use self::reads::lookup::Attempt;
+use self::reads::lookup::FOREIGN_SHARD_REASON;
 pub use self::reads::previous_closing::matches_previous_closing;
 pub use self::reads::recovery;
-pub use self::reads::statistics::GatewayStatistics;
 pub use self::reads::totals::TotalsError;
 use self::reads::totals::TotalsFetcher;
-use self::replicas::Replicas;
-pub use self::replicas::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,
-    SealedTransaction,
-};
-pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
+pub use self::replicas::ReplicaFrame;
+use self::replicas::{ReplicaContext, Replicas};
+pub use self::requests::{ClientOutput, Request, RequestId, Response};
 use self::submission::Submissions;
-use self::submission::jobs::Output;
 pub use self::submission::jobs::{CommitJob, DealJob, Job, JobOutput};
-use self::submission::own_batch::OwnBatch;
+pub use self::submission::payments::GatewayStatistics;
 pub use self::submission::pipeline::MAX_PENDING_COUNT;
 pub use self::tags::{TaggedPayment, derive_id_tag};
-use self::verdict_durability::VerdictDurability;
+use self::verdict_durability::{DurabilityContext, VerdictDurability};
 
 /// How often retransmissions and the follower's timers are checked.
 const TICK_INTERVAL_MS: u64 = 100;
-/// The least time between two rounds of updates. Votes arrive from one holder after another, and
-/// each round costs an index write and a response chunk for every open request.
-const PUBLICATION_INTERVAL_MS: u64 = 8;
 
 /// The state machine.
 pub struct Gateway {
     keys: MemberKeys,
     ledger: LedgerView,
-    catch_up: CatchUp,
     submissions: Submissions,
     durability: VerdictDurability,
     replicas: Replicas,
     totals: TotalsFetcher,
-    connected_auditors: BTreeSet<AuditorId>,
     last_request_id: RequestId,
     client_outputs: Vec<ClientOutput>,
     tick_due_ms: u64,
@@ -102,17 +106,16 @@ impl Gateway {
         let node_index = usize::from(member.0) + usize::from(replicas.own.0);
         let rotation_count = count_rotations(&network, member, keys.current.public_key());
         let nonce = create_session_nonce(rotation_count, replicas.count, nonce);
-        let ledger = LedgerView::open(network, member, nonce, node_index, index, &mut outbox)?;
+        let ledger =
+            LedgerView::open(network, member, replicas, nonce, node_index, index, &mut outbox)?;
         let index = ledger.index_writer.index();
         Ok(Self {
             keys,
-            catch_up: CatchUp::new(&ledger.index_writer, node_index)?,
             submissions: Submissions::default(),
             durability: VerdictDurability::load(index)?,
             replicas: Replicas::new(replicas, node_index),
             totals: TotalsFetcher::open(member, index)?,
             ledger,
-            connected_auditors: BTreeSet::new(),
             last_request_id: RequestId::default(),
             client_outputs: Vec::new(),
             tick_due_ms: 0,
@@ -120,88 +123,25 @@ impl Gateway {
         })
     }
 
-    /// Returns the policy in force, or why the gateway takes no payment from a client.
-    pub fn check_readiness(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
-        let policy = self.check_admission(now_ms)?;
-        if self.is_starting() {
-            return Err("the gateway is connecting to the member's other gateway processes");
-        }
-        self.check_replica_readiness().map(|()| policy)
-    }
-
-    /// Returns the policy in force, or why the process admits no payment in its own shards.
-    fn check_admission(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
-        self.ledger.follower.check_progress(now_ms)?;
-        if !self.ledger.follower.is_synchronized(now_ms) {
-            return Err("the gateway is not synchronized with the ledger");
-        }
-        if !self.has_complete_index() {
-            return Err("the gateway is resolving the payments of its previous run");
-        }
-        self.ledger.follower.policy().ok_or(curlew_api::NO_POLICY_REASON)
-    }
-
-    /// The network at the latest roster that the gateway knows of.
-    pub fn network(&self) -> &Arc<Network> {
-        &self.ledger.network
-    }
-
-    /// Returns the policy of the last block processed, also while the gateway is not ready.
-    pub fn get_loaded_policy(&self) -> Option<&LoadedPolicy> {
-        self.ledger.follower.policy()
-    }
-
-    /// The height of the last block processed.
-    pub fn height(&self) -> u64 {
-        self.ledger.index_writer.cursor.height
-    }
-
-    /// The first position after the last block processed.
-    pub fn next_position(&self) -> u64 {
-        self.ledger.index_writer.cursor.next_position
-    }
-
-    /// Returns the smallest part of `positions` that covers those in batches that are not closed.
-    pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
-        self.ledger.index_writer.find_open_positions(positions)
-    }
-
-    /// Returns the highest ordered position that is neither accepted nor refused, or before which a
-    /// replica's page can end because another process may have served its verdict.
-    pub fn get_last_undecided_position(&self) -> Option<u64> {
-        let unverified = match self.get_recovery() {
-            recovery::Recovery::Replicated { verified_position, .. } => {
-                (verified_position.max(1)..self.next_position()).next_back()
-            }
-            _ => None,
-        };
-        unverified.or_else(|| self.ledger.index_writer.get_last_undecided_position())
-    }
-
-    /// The verified beacon key.
-    pub fn beacon_key(&self) -> Option<&BeaconKeyCertificate> {
-        self.ledger.follower.beacon_key().map(|(certificate, _)| certificate)
-    }
-
     /// Handles the start or the end of a connection.
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
         match peer {
             NodeId::Ledger(firm) => {
                 self.replicas.handle_ledger_connection(firm, is_connected);
-                self.handle_catch_up_connection(firm, is_connected);
+                self.ledger.handle_catch_up_connection(firm, is_connected, &mut self.outbox);
                 self.ledger.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
                 self.totals.send_request(auditor, &mut self.outbox);
-                self.connected_auditors.insert(auditor);
-                self.resend_deals(auditor);
+                self.ledger.connected_auditors.insert(auditor);
+                self.submissions.resend_deals(auditor, &mut self.outbox);
             }
-            NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
+            NodeId::Auditor(auditor) => drop(self.ledger.connected_auditors.remove(&auditor)),
             _ => {
                 if let Some((_, replica)) =
                     peer.as_replica().filter(|it| it.0 == self.ledger.member)
                 {
-                    self.handle_replica_connection(replica, is_connected);
+                    self.replica_context().handle_replica_connection(replica, is_connected);
                 }
             }
         }
@@ -210,15 +150,8 @@ impl Gateway {
     /// Handles an `event` of the tunnels that carry deals to the auditors without a connection.
     pub fn handle_tunnel_event(&mut self, event: TunnelEvent) {
         if let TunnelEvent::Opened(auditor) = event {
-            self.resend_deals(auditor);
+            self.submissions.resend_deals(auditor, &mut self.outbox);
         }
-    }
-
-    fn resend_deals(&mut self, auditor: AuditorId) {
-        self.submissions
-            .own_batches
-            .values()
-            .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
     }
 
     /// Handles a message from an authenticated peer. An unexpected one is dropped.
@@ -231,22 +164,41 @@ impl Gateway {
         self.ledger.activity.advance_time(now_ms);
         match (sender, message) {
             (NodeId::Ledger(firm), Message::LateSeats(batch, seats)) => {
-                self.handle_late_seats(now_ms, firm, batch, seats);
+                self.submissions.handle_late_seats(
+                    now_ms,
+                    firm,
+                    batch,
+                    seats,
+                    &self.ledger,
+                    &mut self.outbox,
+                );
             }
             (NodeId::Ledger(firm), Message::Height { request_id, height }) => {
-                self.handle_height(now_ms, firm, request_id, height);
+                self.replica_context().handle_height(now_ms, firm, request_id, height);
             }
             (_, Message::VotesStored(batch, indices)) => {
-                self.handle_votes_stored(sender, batch, indices)
+                self.durability_context().handle_votes_stored(sender, batch, indices)
             }
-            (NodeId::Ledger(firm), Message::Pruned(event)) => self.catch_up.add_offer(firm, event),
+            (NodeId::Ledger(firm), Message::Pruned(event)) => {
+                self.ledger.catch_up.add_offer(firm, event)
+            }
             (NodeId::Ledger(firm), Message::SegmentReply { request_id, reply }) => {
-                self.handle_segment_reply(now_ms, firm, request_id, reply)?;
+                let has_imported = self.ledger.handle_segment_reply(
+                    now_ms,
+                    firm,
+                    request_id,
+                    reply,
+                    &mut self.outbox,
+                )?;
+                if has_imported {
+                    self.totals =
+                        TotalsFetcher::open(self.ledger.member, self.ledger.index_writer.index())?;
+                }
             }
             (NodeId::Ledger(_), Message::Entries { height, entries })
-                if !self.catch_up.is_importing() =>
+                if !self.ledger.catch_up.is_importing() =>
             {
-                self.handle_entries(height, entries)?;
+                self.replica_context().handle_entries(height, entries)?;
             }
             (NodeId::Ledger(firm), message) => {
                 self.ledger.follower.handle_message(now_ms, firm, message, &mut self.outbox);
@@ -256,10 +208,11 @@ impl Gateway {
                 self.totals.handle_reply(&self.ledger.network, auditor, date, &shares);
             }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
-                self.queue_votes(now_ms, auditor, votes);
+                self.submissions.queue_votes(now_ms, auditor, votes, &mut self.ledger);
             }
             (NodeId::Auditor(auditor), Message::HeldBatches { request_ms, height, batches }) => {
-                self.handle_held_batches(now_ms, auditor, request_ms, height, batches);
+                self.durability_context()
+                    .handle_held_batches(now_ms, auditor, request_ms, height, batches);
             }
             _ => {}
         }
@@ -267,32 +220,8 @@ impl Gateway {
     }
 
     /// Handles the output of a job from [`Self::poll_jobs`].
-    pub fn handle_job_output(&mut self, now_ms: u64, JobOutput(output): JobOutput) {
-        match output {
-            Output::Committed(output) => {
-                let now = self.ledger.follower.get_now(now_ms);
-                if let Some(output) =
-                    self.submissions.payments.pipeline.handle_committed(now, output)
-                {
-                    self.ledger.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
-                }
-            }
-            Output::Dealt(dealt) => {
-                if let Some(batch) = self.submissions.own_batches.get_mut(&dealt.batch) {
-                    let (count, duration_ms) =
-                        (batch.records.len(), now_ms - batch.ordered_at.time_ms);
-                    self.submissions.payments.pipeline.stage_times.record(
-                        Stage::Proof,
-                        count,
-                        duration_ms,
-                    );
-                    batch.dealt_ms = now_ms;
-                    let first_position = dealt.batch;
-                    batch.send_deals(dealt, &mut self.outbox);
-                    self.deal_seats_of_late_auditors(first_position);
-                }
-            }
-        }
+    pub fn handle_job_output(&mut self, now_ms: u64, output: JobOutput) {
+        self.submissions.handle_job_output(now_ms, output, &mut self.ledger, &mut self.outbox);
     }
 
     /// Starts what is due and writes the index. Call it after each round of input, before
@@ -302,58 +231,40 @@ impl Gateway {
         self.ledger.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms)?;
         let now = self.ledger.follower.get_now(now_ms);
-        self.advance_verdict_queries(now_ms)?;
+        self.durability_context().advance_verdict_queries(now_ms)?;
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
-            self.advance_unrecorded_verdicts(now)?;
+            self.durability_context().advance_unrecorded_verdicts(now)?;
             if !self.ledger.follower.is_synchronized(now_ms) {
                 self.ledger.activity.suspend_measurement();
             }
             self.ledger.follower.handle_timeout(now_ms, &mut self.outbox);
             self.totals.send_requests(now_ms, &self.ledger.network, &mut self.outbox);
-            for entry in self.submissions.payments.pipeline.poll_resubmissions(now) {
-                self.ledger.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
-            }
-            self.advance_acceptance_relay(now_ms)?;
-            self.handle_catch_up_tick(now_ms)?;
-            self.handle_replica_tick(now_ms)?;
+            self.submissions.resend_submissions(now, &mut self.ledger, &mut self.outbox);
+            self.durability_context().advance_acceptance_relay(now_ms)?;
+            self.ledger.handle_catch_up_tick(now_ms, &mut self.outbox)?;
+            self.replica_context().handle_replica_tick(now_ms)?;
             self.send_claim(now_ms);
         }
-        self.advance_replicas(now_ms)?;
-        match (self.ledger.session, self.ledger.follower.policy()) {
-            (Session::Opening, _) => self.send_claim(now_ms),
-            (Session::Open(number), Some(policy)) => {
-                let session = SessionId { number, nonce: self.ledger.nonce };
-                let pipeline = &mut self.submissions.payments.pipeline;
-                pipeline.apply_roster(&self.ledger.network);
-                let jobs = std::iter::from_fn(|| {
-                    pipeline.poll_commit_job(
-                        now,
-                        self.ledger.member,
-                        session,
-                        policy,
-                        &self.submissions.group_keys,
-                    )
-                });
-                self.submissions.jobs.extend(jobs.map(Job::Commit));
-            }
-            _ => {}
+        self.replica_context().advance_replicas(now_ms)?;
+        if self.ledger.session == Session::Opening {
+            self.send_claim(now_ms);
         }
-        if self.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
-            self.count_queued_votes(now_ms);
+        self.submissions.start_submissions(now, &self.ledger);
+        if self.submissions.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.submissions.count_queued_votes(now_ms, &mut self.ledger);
         }
-        self.publish_due_updates(now_ms)?;
-        self.advance_replicas(now_ms)
+        self.replica_context().publish_due_updates(now_ms)?;
+        self.replica_context().advance_replicas(now_ms)
     }
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
         let submission_ms =
             self.submissions.payments.pipeline.get_due_time(self.ledger.follower.get_block_time());
-        let publication_ms = (!self.submissions.payments.updates.is_empty())
-            .then_some(self.submissions.publication_due_ms);
+        let publication_ms = self.submissions.get_publication_due_time();
         let (block_ms, vote_ms) =
-            (self.ledger.follower.poll_block_timeout(), self.get_vote_due_time());
+            (self.ledger.follower.poll_block_timeout(), self.submissions.get_vote_due_time());
         let due_times = [submission_ms, publication_ms, block_ms, vote_ms];
         due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
     }
@@ -365,13 +276,106 @@ impl Gateway {
 
     /// Removes and returns the jobs to run.
     pub fn poll_jobs(&mut self) -> Vec<Job> {
-        std::mem::take(&mut self.submissions.jobs)
+        self.submissions.take_jobs()
     }
 
-    fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {
-        let (first_position, batch) =
-            self.submissions.own_batches.range(..=position).next_back()?;
-        let index = usize::try_from(position - first_position).ok()?;
-        (index < batch.records.len()).then_some((batch, index))
+    /// Starts `request`. Its response comes from [`Self::poll_client_outputs`].
+    pub fn start_request(
+        &mut self,
+        now_ms: u64,
+        request: Request,
+    ) -> Result<RequestId, GatewayError> {
+        self.last_request_id.0 += 1;
+        let (id, is_sole) = (self.last_request_id, !self.ledger.is_replicated());
+        let result = match request {
+            Request::SubmitPayments(payments) if is_sole => {
+                self.admitter().submit_payments(now_ms, payments)?.map(Response::Admitted)
+            }
+            // A verdict is final, and its owner may have failed while no takeover can be ordered.
+            Request::SubmitPayments(payments) if self.reader().has_all_verdicts(&payments)? => {
+                self.reader().check_repetitions(&payments, FOREIGN_SHARD_REASON)?.map(|checked| {
+                    Response::Admitted(self.admitter().admit_payments(now_ms, payments, checked))
+                })
+            }
+            Request::SubmitStatements(statements, position) if is_sole => self
+                .admitter()
+                .submit_statements(now_ms, &statements, position)?
+                .map(Response::Admitted),
+            Request::FindPayment(id_tag) if is_sole || self.reader().has_verdict(id_tag)? => self
+                .reader()
+                .look_up_payment(id_tag)?
+                .map_err(Rejection::NotReady)
+                .and_then(Response::from_lookup),
+            Request::Synchronize if is_sole => Ok(Response::Synchronized),
+            request => {
+                self.replica_context().coordinate_request(now_ms, id, request);
+                return Ok(id);
+            }
+        };
+        self.client_outputs.push(ClientOutput::Response(id, result));
+        Ok(id)
+    }
+
+    /// Removes and returns the outputs, which must be handled in order.
+    pub fn poll_client_outputs(&mut self) -> Vec<ClientOutput> {
+        std::mem::take(&mut self.client_outputs)
+    }
+
+    /// Removes and returns the operations on the advice log.
+    pub fn poll_advice_commands(&mut self) -> Vec<AdviceCommand> {
+        self.replica_context().poll_advice_commands()
+    }
+
+    /// Handles the durable `result` of a command.
+    pub fn handle_advice_result(&mut self, result: AdviceResult) {
+        self.replica_context().handle_advice_result(result)
+    }
+
+    /// Handles a frame from the member's process `sender`.
+    pub fn handle_replica_frame(
+        &mut self,
+        now_ms: u64,
+        sender: ReplicaId,
+        frame: ReplicaFrame,
+    ) -> Result<(), GatewayError> {
+        self.replica_context().handle_replica_frame(now_ms, sender, frame)
+    }
+
+    /// The read barrier. [`Self::handle_timeout`] sends the requests of its queries.
+    pub fn read_barrier_mut(&mut self) -> &mut ReadBarrier {
+        self.replicas.read_barrier_mut()
+    }
+
+    /// Asks the member's other processes to take over the shards. Requests are still answered.
+    pub fn start_draining(&mut self) {
+        self.replicas.start_draining();
+        self.tick_due_ms = 0;
+    }
+
+    fn send_claim(&mut self, now_ms: u64) {
+        let plan_takeover = |ledger: &_| self.replicas.plan_takeover(now_ms, ledger);
+        self.ledger.send_claim(now_ms, &*self.keys.current, plan_takeover, &mut self.outbox);
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        let Self { keys, ledger, submissions, durability, .. } = self;
+        Reader { keys, ledger, submissions, durability }
+    }
+
+    fn admitter(&mut self) -> Admitter<'_> {
+        let Self { keys, ledger, submissions, durability, .. } = self;
+        Admitter { keys, ledger, submissions, durability }
+    }
+
+    fn durability_context(&mut self) -> DurabilityContext<'_> {
+        let Self { durability, ledger, submissions, outbox, .. } = self;
+        DurabilityContext { durability, ledger, submissions, outbox }
+    }
+
+    fn replica_context(&mut self) -> ReplicaContext<'_> {
+        let Self {
+            replicas, keys, ledger, submissions, durability, client_outputs, outbox, ..
+        } = self;
+        ReplicaContext { replicas, keys, ledger, submissions, durability, client_outputs, outbox }
     }
 }

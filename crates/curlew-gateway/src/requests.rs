@@ -1,20 +1,21 @@
 //! The requests of the member's systems. A sole gateway answers them from its own state, and one of
 //! several [coordinates](crate::replicas) them.
 
-use curlew_api::{PaymentState, RequestPosition, Revision};
+use curlew_api::{PaymentState, RequestPosition};
 use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
-use crate::reads::lookup::FOREIGN_SHARD_REASON;
+use crate::admission::{Admission, Rejection};
+use crate::advice_log::{Presentation, SealedTransaction};
 use crate::reads::recovery::UNRECORDED_VERDICT_REASON;
-use crate::{Gateway, GatewayError, Presentation, Rejection, SealedTransaction, TaggedPayment};
+use crate::tags::TaggedPayment;
 
 /// Identifies a request within one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub(crate) u64);
 
-/// The input of [`Gateway::start_request`].
+/// The input of [`Gateway::start_request`](crate::Gateway::start_request).
 pub enum Request {
     /// Admits all of the payments or none. A payment that is already known keeps its state, except
     /// that one refused below its [`TaggedPayment::as_of`] starts again. Any other is refused at once if its
@@ -52,17 +53,6 @@ impl Request {
             _ => 1,
         }
     }
-}
-
-/// The payments or statements of one request after their admission.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Admission {
-    /// The revision of each statement.
-    pub revisions: Vec<Revision>,
-    /// The id tags of the transactions: one for each payment, and four for each statement.
-    pub id_tags: Vec<Tag>,
-    /// The states of the transactions.
-    pub states: Vec<PaymentState>,
 }
 
 /// The result of a [`Request`].
@@ -103,44 +93,4 @@ pub enum ClientOutput {
     Updates(Vec<(Tag, PaymentState)>),
     /// The clients that wait for the payments with these id tags must submit them again.
     Interrupted(Vec<Tag>),
-}
-
-impl Gateway {
-    /// Starts `request`. Its response comes from [`Self::poll_client_outputs`].
-    pub fn start_request(
-        &mut self,
-        now_ms: u64,
-        request: Request,
-    ) -> Result<RequestId, GatewayError> {
-        self.last_request_id.0 += 1;
-        let (id, is_sole) = (self.last_request_id, !self.is_replicated());
-        let result = match request {
-            Request::SubmitPayments(payments) if is_sole => {
-                self.submit_payments(now_ms, payments)?.map(Response::Admitted)
-            }
-            // A verdict is final, and its owner may have failed while no takeover can be ordered.
-            Request::SubmitPayments(payments) if self.has_all_verdicts(&payments)? => self
-                .check_repetitions(&payments, FOREIGN_SHARD_REASON)?
-                .map(|checked| Response::Admitted(self.admit_payments(now_ms, payments, checked))),
-            Request::SubmitStatements(statements, position) if is_sole => {
-                self.submit_statements(now_ms, &statements, position)?.map(Response::Admitted)
-            }
-            Request::FindPayment(id_tag) if is_sole || self.has_verdict(id_tag)? => self
-                .look_up_payment(id_tag)?
-                .map_err(Rejection::NotReady)
-                .and_then(Response::from_lookup),
-            Request::Synchronize if is_sole => Ok(Response::Synchronized),
-            request => {
-                self.coordinate_request(now_ms, id, request);
-                return Ok(id);
-            }
-        };
-        self.client_outputs.push(ClientOutput::Response(id, result));
-        Ok(id)
-    }
-
-    /// Removes and returns the outputs, which must be handled in order.
-    pub fn poll_client_outputs(&mut self) -> Vec<ClientOutput> {
-        std::mem::take(&mut self.client_outputs)
-    }
 }

@@ -13,7 +13,7 @@ use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening, commit, find_opening};
 use curlew_rules::{Payment, TransactionKind};
 
-use crate::MemberKeys;
+use crate::keys::{MemberKeys, derive_group_key};
 
 /// The leading bytes of a content tag, which do not depend on the payment's `message_references`.
 const CONTENT_PREFIX_LENGTH: usize = 10;
@@ -40,11 +40,6 @@ pub struct TaggedPayment {
 /// Returns the tag of `payment_id`.
 pub fn derive_id_tag(network: &Network, keys: &MemberKeys, payment_id: &str) -> Tag {
     derive_tag(&*keys.first, "gateway/id-tag", &[network.id().as_ref(), payment_id.as_bytes()])
-}
-
-/// Returns the key that authenticates the flows of `group`, if that began under `keystore`.
-pub(crate) fn derive_group_key(network: &Network, keystore: &dyn Keystore, group: Group) -> Secret {
-    keystore.derive_secret("gateway/group-key", &codec::encode(&(network.id(), group)))
 }
 
 fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, content: &[u8]) -> Tag {

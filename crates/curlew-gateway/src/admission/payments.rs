@@ -7,33 +7,14 @@ use curlew_messages::roster::Status;
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
+use super::{Admission, Admitter, Rejection};
+use crate::error::GatewayError;
+use crate::reads::Reader;
 use crate::reads::lookup::{Attempt, FOREIGN_SHARD_REASON};
 use crate::submission::pipeline::MAX_PENDING_COUNT;
 use crate::tags::TaggedPayment;
-use crate::{Admission, Gateway, GatewayError};
 
 pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's next_position";
-
-/// The reason that none of a request's payments is admitted.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Rejection {
-    /// The gateway is not ready, for this reason.
-    NotReady(&'static str),
-    /// The request has a result once the ledger has assigned a further position, which is imminent.
-    PositionPending,
-    /// The payment at this index reuses a payment id with other content.
-    Conflict(usize),
-    /// The payment at this index [is invalid](TaggedPayment::is_repetition_only), and repeats no attempt.
-    Invalid(usize),
-    /// The statement at this index would replace a revision that is later than its request.
-    OutdatedStatement(usize),
-    /// The statement at this index follows every revision, but may precede a repetition of the current one.
-    AmbiguousStatement(usize),
-    /// The statement at this index has been corrected too often.
-    RevisionLimit(usize),
-    /// The request would exceed [`MAX_PENDING_COUNT`].
-    Overloaded,
-}
 
 /// What the admission of one payment does.
 pub(crate) struct CheckedPayment {
@@ -43,17 +24,7 @@ pub(crate) struct CheckedPayment {
     pub(crate) follows_refusal: bool,
 }
 
-impl Gateway {
-    /// Admits all of `payments` or none.
-    pub(crate) fn submit_payments(
-        &mut self,
-        now_ms: u64,
-        payments: Vec<TaggedPayment>,
-    ) -> Result<Result<Admission, Rejection>, GatewayError> {
-        let checked = self.check_payments(now_ms, &payments, MAX_PENDING_COUNT)?;
-        Ok(checked.map(|checked| self.admit_payments(now_ms, payments, checked)))
-    }
-
+impl Reader<'_> {
     /// Decides the admission of `payments`, after which at most `capacity` may be pending. It changes
     /// nothing.
     pub(crate) fn check_payments(
@@ -62,19 +33,19 @@ impl Gateway {
         payments: &[TaggedPayment],
         capacity: usize,
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
-        let policy = match self.check_admission(now_ms) {
+        let policy = match self.ledger.check_admission(now_ms) {
             Ok(policy) => policy,
             Err(reason) => return self.check_repetitions(payments, reason),
         };
-        let shards = self.get_writable_shards();
+        let shards = self.ledger.get_writable_shards();
         let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
         let mut first_indices = HashMap::with_capacity(payments.len());
-        let mut pending_count = self.pending_count();
+        let mut pending_count = self.submissions.pending_count();
         for (index, payment) in payments.iter().enumerate() {
             let first_index = *first_indices.entry(payment.id_tag).or_insert(index);
             let result = if !shards.contains(payment.get_shard()) {
                 Err(Rejection::NotReady(FOREIGN_SHARD_REASON))
-            } else if payment.as_of > self.next_position() {
+            } else if payment.as_of > self.ledger.next_position() {
                 Err(Rejection::NotReady(FUTURE_POSITION_REASON))
             } else if first_index == index {
                 let attempt = self.find_binding_attempt(policy, payment)?;
@@ -123,7 +94,7 @@ impl Gateway {
         };
         match self.find_attempt(payment)? {
             Some(other) if other.content_tag != payment.content_tag && frees_id(&other)? => {
-                let tags = payment.iter_content_tags(&self.keys);
+                let tags = payment.iter_content_tags(self.keys);
                 let attempts = tags.map(|tag| self.find_transaction(tag, payment.payment.kind));
                 let attempts = attempts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
                 let latest = attempts.max_by_key(|it| it.ordering.map_or(u64::MAX, |it| it.0));
@@ -229,8 +200,20 @@ impl Gateway {
     ) -> Result<bool, GatewayError> {
         payments.iter().try_fold(true, |has_all, it| Ok(has_all && self.has_verdict(it.id_tag)?))
     }
+}
 
-    /// Admits `payments` as [`Self::check_payments`] has just decided.
+impl Admitter<'_> {
+    /// Admits all of `payments` or none.
+    pub(crate) fn submit_payments(
+        &mut self,
+        now_ms: u64,
+        payments: Vec<TaggedPayment>,
+    ) -> Result<Result<Admission, Rejection>, GatewayError> {
+        let checked = self.reader().check_payments(now_ms, &payments, MAX_PENDING_COUNT)?;
+        Ok(checked.map(|checked| self.admit_payments(now_ms, payments, checked)))
+    }
+
+    /// Admits `payments` as [`Reader::check_payments`] has just decided.
     pub(crate) fn admit_payments(
         &mut self,
         now_ms: u64,
@@ -247,7 +230,7 @@ impl Gateway {
                 self.submissions.payments.pipeline.join_repetition(&payment);
             } else if let Some(position) = state.get_position()
                 && !state.satisfies(Wait::Verdict)
-                && self.find_own_batch(position).is_none()
+                && self.submissions.find_own_batch(position).is_none()
             {
                 self.submissions.payments.watched.insert(position, payment.id_tag);
             }

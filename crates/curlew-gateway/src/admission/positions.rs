@@ -5,16 +5,18 @@ use std::fmt::Debug;
 use curlew_messages::shards::Shard;
 use curlew_rules::{Payment, PaymentKeys, TransactionKind};
 
+use super::{Admitter, Rejection};
 use crate::reads::lookup::FOREIGN_SHARD_REASON;
+use crate::submission::pipeline::MAX_PENDING_COUNT;
 use crate::submission::placeholders::{CURRENCY, NO_PAYMENT_DATE};
-use crate::{Gateway, MAX_PENDING_COUNT, Rejection, TaggedPayment};
+use crate::tags::TaggedPayment;
 
-impl Gateway {
-    /// Has the ledger assign [`Self::next_position`], and returns the rejection of a request for statements
+impl Admitter<'_> {
+    /// Has the ledger assign the next position, and returns the rejection of a request for statements
     /// that waits for that.
     pub(crate) fn request_position(&mut self, now_ms: u64) -> Rejection {
         let placeholder = (!self.submissions.payments.pipeline.has_unordered_payments())
-            .then(|| self.tag_placeholder((self.ledger.nonce.0, self.next_position())));
+            .then(|| self.tag_placeholder((self.ledger.nonce.0, self.ledger.next_position())));
         self.order_placeholders(now_ms, Vec::from_iter(placeholder))
     }
 
@@ -24,11 +26,11 @@ impl Gateway {
         now_ms: u64,
         placeholders: Vec<TaggedPayment>,
     ) -> Rejection {
-        if let Err(reason) = self.check_admission(now_ms) {
+        if let Err(reason) = self.ledger.check_admission(now_ms) {
             return Rejection::NotReady(reason);
-        } else if !self.get_writable_shards().contains(Shard::STATEMENTS) {
+        } else if !self.ledger.get_writable_shards().contains(Shard::STATEMENTS) {
             return Rejection::NotReady(FOREIGN_SHARD_REASON);
-        } else if self.pending_count() + placeholders.len() > MAX_PENDING_COUNT {
+        } else if self.submissions.pending_count() + placeholders.len() > MAX_PENDING_COUNT {
             return Rejection::Overloaded;
         }
         for placeholder in placeholders {
@@ -54,7 +56,7 @@ impl Gateway {
         let tag_payment = |counter: u64| {
             // No valid payment id has a control character.
             let payment_id = format!("\0{name:?}\0{counter}");
-            TaggedPayment::new(&self.ledger.network, &self.keys, &payment_id, payment.clone())
+            TaggedPayment::new(&self.ledger.network, self.keys, &payment_id, payment.clone())
         };
         ((0..).map(tag_payment))
             .find(|it| it.get_shard() == Shard::STATEMENTS)

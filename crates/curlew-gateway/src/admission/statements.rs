@@ -8,7 +8,9 @@ use curlew_messages::maintenance::day::Group;
 use curlew_rules::{BalanceStatement, Currency, DayStatus, SettlementDate};
 
 use super::payments::FUTURE_POSITION_REASON;
-use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
+use super::{Admission, Admitter, Rejection};
+use crate::error::GatewayError;
+use crate::tags::TaggedPayment;
 
 /// What the known parts of a revision show about a statement and its request.
 struct KnownRevision {
@@ -67,7 +69,7 @@ fn select_revision(
     Ok(Revision { number: number.ok_or(Rejection::RevisionLimit(index))?, replaced_by: None })
 }
 
-impl Gateway {
+impl Admitter<'_> {
     /// Admits all of `statements`, which differ in currency or date, or none.
     pub(crate) fn submit_statements(
         &mut self,
@@ -75,13 +77,13 @@ impl Gateway {
         statements: &[BalanceStatement],
         request: RequestPosition,
     ) -> Result<Result<Admission, Rejection>, GatewayError> {
-        if request.max.position > self.next_position() {
+        if request.max.position > self.ledger.next_position() {
             return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         let (mut confirmed_groups, mut ambiguity) = (Vec::new(), None);
         let mut unordered_refusals = Vec::new();
-        let is_at_end = request.min.position == self.next_position();
+        let is_at_end = request.min.position == self.ledger.next_position();
         for (index, statement) in statements.iter().enumerate() {
             let known = self.compare_with_revisions(statement, request.min.position)?;
             let group = (statement.settlement_date, statement.currency);
@@ -93,7 +95,8 @@ impl Gateway {
                 let BalanceStatement { opening_balance, closing_balance, .. } = statement;
                 self.tag_placeholder((group.0.0, group.1.0, opening_balance, closing_balance))
             });
-            let refusal_attempt = refusal.as_ref().map(|it| self.find_attempt(it)).transpose()?;
+            let refusal_attempt =
+                refusal.as_ref().map(|it| self.reader().find_attempt(it)).transpose()?;
             let refusal_position = refusal_attempt.and_then(|it| Some(it?.ordering?.0));
             let filing = self.ledger.calendar.get_filing(statement.settlement_date);
             let was_early = refusal_position
@@ -133,7 +136,9 @@ impl Gateway {
         }
         if let Some(rejection) = ambiguity {
             // The client's next request needs a greater position, also on an idle ledger.
-            if is_at_end || self.next_position() <= self.ledger.ownership.first_statement_position {
+            if is_at_end
+                || self.ledger.next_position() <= self.ledger.ownership.first_statement_position
+            {
                 self.request_position(now_ms);
             }
             return Ok(Err(rejection));
@@ -143,8 +148,11 @@ impl Gateway {
         let admission = self.submit_payments(now_ms, transactions)?;
         if admission.is_ok() {
             // The process that took a request without `as_of` may lag behind this one.
-            let position =
-                if request.is_explicit { request.max.position } else { self.next_position() };
+            let position = if request.is_explicit {
+                request.max.position
+            } else {
+                self.ledger.next_position()
+            };
             self.record_confirmations(confirmed_groups, RequestTime { position, ..request.max });
         }
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
@@ -171,7 +179,7 @@ impl Gateway {
         statement: &BalanceStatement,
         revision: u16,
     ) -> [TaggedPayment; 4] {
-        let tag = |part| TaggedPayment::from_statement_part(&self.ledger.network, &self.keys, part);
+        let tag = |part| TaggedPayment::from_statement_part(&self.ledger.network, self.keys, part);
         statement.to_transactions(revision).map(tag)
     }
 
@@ -195,7 +203,9 @@ impl Gateway {
         for number in 0..=u16::MAX {
             let mut parts = Vec::new();
             for part in self.tag_statement(statement, number) {
-                parts.extend(self.find_attempt(&part)?.map(|attempt| (part.content_tag, attempt)));
+                parts.extend(
+                    self.reader().find_attempt(&part)?.map(|attempt| (part.content_tag, attempt)),
+                );
             }
             if !parts.is_empty() {
                 revisions.push(KnownRevision {

@@ -6,15 +6,15 @@ use bytes::Bytes;
 use curlew_follower::FIRST_HEIGHT;
 use curlew_indexer::{Import, IndexWriter};
 use curlew_messages::block::CertifiedEvent;
-use curlew_messages::message::Message;
+use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment::{BlobId, CertifiedSegment, SegmentReply, SegmentRequest};
 use curlew_messages::{FirmId, NodeId};
 use curlew_segments::verify_blobs;
 use tracing::info;
 
+use super::LedgerView;
 use super::sessions::Session;
-use crate::reads::totals::TotalsFetcher;
-use crate::{Gateway, GatewayError};
+use crate::error::GatewayError;
 
 /// The most blocks of segments that an empty gateway replays.
 const MAX_EMPTY_REPLAY_COUNT: u64 = 256;
@@ -78,49 +78,60 @@ impl CatchUp {
     }
 }
 
-impl Gateway {
-    pub(crate) fn handle_catch_up_connection(&mut self, firm: FirmId, is_connected: bool) {
+impl LedgerView {
+    pub(crate) fn handle_catch_up_connection(
+        &mut self,
+        firm: FirmId,
+        is_connected: bool,
+        outbox: &mut Outbox,
+    ) {
         if !is_connected {
             self.catch_up.connected_firms.remove(&firm);
-        } else if self.catch_up.connected_firms.insert(firm)
-            && self.ledger.session == Session::Opening
-        {
-            self.send_segment_request(firm, SegmentRequest::Latest);
+        } else if self.catch_up.connected_firms.insert(firm) && self.session == Session::Opening {
+            self.send_segment_request(firm, SegmentRequest::Latest, outbox);
         }
     }
 
+    /// Returns whether `reply` has finished an import, which replaces the contents of the index.
     pub(crate) fn handle_segment_reply(
         &mut self,
         now_ms: u64,
         firm: FirmId,
         request_id: u64,
         reply: SegmentReply,
-    ) -> Result<(), GatewayError> {
+        outbox: &mut Outbox,
+    ) -> Result<bool, GatewayError> {
         match reply {
             SegmentReply::Latest(Some(event)) => self.catch_up.add_offer(firm, event),
             SegmentReply::Blobs(blobs)
                 if request_id == self.catch_up.request_id
                     && self.catch_up.asked_firms.remove(&firm) =>
             {
-                self.add_blobs(&blobs)?;
+                let was_importing = self.catch_up.is_importing();
+                self.add_blobs(&blobs, outbox)?;
                 // The node that was asked lacks the first blob, so the next tick asks another.
                 if self.catch_up.get_source() == Some(firm)
                     && let Some((_, deadline_ms)) = &mut self.catch_up.request
                 {
                     *deadline_ms = (now_ms + 1).min(*deadline_ms);
                 }
-                self.request_blobs(now_ms);
+                self.request_blobs(now_ms, outbox);
+                return Ok(was_importing && !self.catch_up.is_importing());
             }
             _ => {}
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Starts an import if an offer calls for one, and repeats an overdue request.
-    pub(crate) fn handle_catch_up_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let (cursor, index) = (&self.ledger.index_writer.cursor, self.ledger.index_writer.index());
+    pub(crate) fn handle_catch_up_tick(
+        &mut self,
+        now_ms: u64,
+        outbox: &mut Outbox,
+    ) -> Result<(), GatewayError> {
+        let (cursor, index) = (&self.index_writer.cursor, self.index_writer.index());
         if let Some(oldest) = cursor.unindexed_batches.front()
-            && self.ledger.session != Session::Opening
+            && self.session != Session::Opening
             && oldest.height < index.get_coverage()?.get_floor().height
         {
             return Err(GatewayError::Pruned { height: oldest.height });
@@ -128,20 +139,16 @@ impl Gateway {
         if self.catch_up.import.is_none()
             && let Some(segment) = self.select_offer()?
         {
-            let height = self.ledger.index_writer.cursor.get_indexed_height();
-            if self.ledger.session != Session::Opening {
+            let height = self.index_writer.cursor.get_indexed_height();
+            if self.session != Session::Opening {
                 return Err(GatewayError::Pruned { height });
             }
             info!(height, last_height = segment.header.last_height, "starting from a segment");
-            let import = Import::start(
-                self.ledger.index_writer.index().clone(),
-                self.ledger.member,
-                segment,
-            )?;
+            let import = Import::start(self.index_writer.index().clone(), self.member, segment)?;
             (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
             self.catch_up.request = None;
         }
-        self.request_blobs(now_ms);
+        self.request_blobs(now_ms, outbox);
         Ok(())
     }
 
@@ -149,18 +156,17 @@ impl Gateway {
     /// the session opens, one that is far ahead counts too.
     fn select_offer(&mut self) -> Result<Option<CertifiedSegment>, GatewayError> {
         let CatchUp { offers, max_replay_count, is_required, .. } = &mut self.catch_up;
-        let Some((_, verifier)) = self.ledger.follower.beacon_key().filter(|_| !offers.is_empty())
-        else {
+        let Some((_, verifier)) = self.follower.beacon_key().filter(|_| !offers.is_empty()) else {
             return Ok(None);
         };
-        let height = self.ledger.index_writer.cursor.get_indexed_height();
+        let height = self.index_writer.cursor.get_indexed_height();
         // The rows of an interrupted import are consistent only with that segment or a later one.
         let interrupted =
-            self.ledger.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
+            self.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
         let is_needed = |it: &CertifiedSegment| match interrupted {
             Some(header) => it.header.index >= header.index,
             None => {
-                self.ledger.session == Session::Opening
+                self.session == Session::Opening
                     && it.header.last_height > height + *max_replay_count
                     || it.floor.height > height.max(FIRST_HEIGHT)
             }
@@ -171,10 +177,10 @@ impl Gateway {
         Ok(verified.max_by_key(|segment| segment.header.index))
     }
 
-    fn request_blobs(&mut self, now_ms: u64) {
+    fn request_blobs(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let CatchUp { import, request, source_index, is_required, .. } = &mut self.catch_up;
         let is_awaited = request.as_ref().is_some_and(|&(_, deadline_ms)| now_ms < deadline_ms);
-        if !*is_required || is_awaited || self.ledger.index_writer.index().is_buffer_full() {
+        if !*is_required || is_awaited || self.index_writer.index().is_buffer_full() {
             return;
         }
         *source_index += usize::from(request.is_some());
@@ -182,10 +188,14 @@ impl Gateway {
         *request = Some((ids.clone().unwrap_or_default(), now_ms + REQUEST_TIMEOUT_MS));
         let Some(firm) = self.catch_up.get_source() else { return };
         self.catch_up.asked_firms.insert(firm);
-        self.send_segment_request(firm, ids.map_or(SegmentRequest::Latest, SegmentRequest::Blobs));
+        self.send_segment_request(
+            firm,
+            ids.map_or(SegmentRequest::Latest, SegmentRequest::Blobs),
+            outbox,
+        );
     }
 
-    fn add_blobs(&mut self, blobs: &[Bytes]) -> Result<(), GatewayError> {
+    fn add_blobs(&mut self, blobs: &[Bytes], outbox: &mut Outbox) -> Result<(), GatewayError> {
         let CatchUp {
             import: Some(import), request, request_id, asked_firms, source_index, ..
         } = &mut self.catch_up
@@ -207,18 +217,17 @@ impl Gateway {
         if import.is_finished() {
             (self.catch_up.import, self.catch_up.is_required) = (None, false);
             self.catch_up.max_replay_count = MAX_REPLAY_COUNT;
-            let index = self.ledger.index_writer.index().clone();
-            self.ledger.calendar = index.get_calendar()?;
-            self.totals = TotalsFetcher::open(self.ledger.member, &index)?;
-            self.ledger.index_writer = IndexWriter::open(index)?;
-            self.ledger.follower.restart_at(self.height(), &mut self.outbox);
+            let index = self.index_writer.index().clone();
+            self.calendar = index.get_calendar()?;
+            self.index_writer = IndexWriter::open(index)?;
+            self.follower.restart_at(self.height(), outbox);
             info!(height = self.height(), "the index has reached the end of the segment");
         }
         Ok(())
     }
 
-    fn send_segment_request(&mut self, firm: FirmId, request: SegmentRequest) {
+    fn send_segment_request(&mut self, firm: FirmId, request: SegmentRequest, outbox: &mut Outbox) {
         let message = Message::SegmentRequest { request_id: self.catch_up.request_id, request };
-        self.outbox.send(NodeId::Ledger(firm), &message);
+        outbox.send(NodeId::Ledger(firm), &message);
     }
 }

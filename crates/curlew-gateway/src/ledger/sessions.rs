@@ -1,16 +1,55 @@
 //! The process's sessions on the ledger, and the shards in which it may admit payments.
 
+use curlew_crypto::Keystore;
 use curlew_messages::block::Header;
 use curlew_messages::codec;
 use curlew_messages::entry::{EntryBody, SessionOpening};
-use curlew_messages::shards::{Shard, ShardClaim, ShardSet};
+use curlew_messages::message::Outbox;
+use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use tracing::{error, info};
 
-use crate::replicas::Takeover;
-use crate::{Gateway, GatewayError, ReplicaConfig, parse_session_nonce};
+use super::LedgerView;
+use crate::error::GatewayError;
+use crate::keys::parse_session_nonce;
 
 /// How often a claim is sent until the ledger orders it.
 const CLAIM_RETRY_INTERVAL_MS: u64 = 500;
+
+/// Which of its member's processes a gateway is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaConfig {
+    /// This process; below `count`.
+    pub own: ReplicaId,
+    /// From 1 to [`MAX_REPLICA_COUNT`](curlew_messages::shards::MAX_REPLICA_COUNT).
+    pub count: usize,
+}
+
+impl Default for ReplicaConfig {
+    fn default() -> Self {
+        Self { own: ReplicaId(0), count: 1 }
+    }
+}
+
+impl ReplicaConfig {
+    /// The member's other processes.
+    pub fn list_peers(self) -> impl Iterator<Item = ReplicaId> {
+        ReplicaId::list(self.count).filter(move |&replica| replica != self.own)
+    }
+}
+
+/// What this process's next claim changes.
+pub(crate) struct Takeover {
+    pub shards: ShardSet,
+    pub failed_replicas: Vec<ReplicaId>,
+}
+
+/// What a claim has changed for a process with a session.
+pub(crate) struct ShardChange {
+    /// Whether the claim has opened a session of this process.
+    pub is_new_session: bool,
+    pub owned_shards: ShardSet,
+    pub gained_shards: ShardSet,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Session {
@@ -38,27 +77,26 @@ pub(crate) struct Ownership {
     pub claim_start_ms: Option<u64>,
 }
 
-impl Gateway {
+impl LedgerView {
     /// The shards that the ledger has given this process.
-    pub fn get_owned_shards(&self) -> ShardSet {
-        let session =
-            self.ledger.index_writer.cursor.sessions.get_session(self.replicas.config.own);
-        let session = session.filter(|it| self.ledger.session == Session::Open(it.number));
+    pub(crate) fn get_owned_shards(&self) -> ShardSet {
+        let session = self.index_writer.cursor.sessions.get_session(self.replica_config.own);
+        let session = session.filter(|it| self.session == Session::Open(it.number));
         session.map(|session| session.shards).unwrap_or_default()
     }
 
     /// Whether every attempt from before this process's first session is decided and in the index.
-    pub fn has_complete_index(&self) -> bool {
-        let oldest_batch = self.ledger.index_writer.cursor.unclosed_batches.keys().next();
-        self.ledger.session != Session::Opening
-            && oldest_batch.is_none_or(|&batch| batch >= self.ledger.ownership.first_position)
+    pub(crate) fn has_complete_index(&self) -> bool {
+        let oldest_batch = self.index_writer.cursor.unclosed_batches.keys().next();
+        self.session != Session::Opening
+            && oldest_batch.is_none_or(|&batch| batch >= self.ownership.first_position)
     }
 
     /// Returns the owned shards of which the index has every attempt. Those of a new shard are all in
     /// the blocks before the claim, whichever sessions ordered them.
     pub(crate) fn get_writable_shards(&self) -> ShardSet {
-        let Ownership { opening_height, retained_shards, .. } = self.ledger.ownership;
-        match self.ledger.index_writer.cursor.unindexed_batches.front() {
+        let Ownership { opening_height, retained_shards, .. } = self.ownership;
+        match self.index_writer.cursor.unindexed_batches.front() {
             Some(oldest) if oldest.height < opening_height => {
                 self.get_owned_shards() & retained_shards
             }
@@ -67,51 +105,53 @@ impl Gateway {
     }
 
     /// Sends a claim if the process has no session or lacks shards, and the last one is overdue.
-    pub(crate) fn send_claim(&mut self, now_ms: u64) {
-        if now_ms < self.ledger.ownership.claim_due_ms
-            || !self.ledger.follower.is_synchronized(now_ms)
+    pub(crate) fn send_claim(
+        &mut self,
+        now_ms: u64,
+        keystore: &dyn Keystore,
+        plan_takeover: impl FnOnce(&Self) -> Takeover,
+        outbox: &mut Outbox,
+    ) {
+        if now_ms < self.ownership.claim_due_ms
+            || !self.follower.is_synchronized(now_ms)
             || self.catch_up.is_importing()
         {
             return;
         }
-        let own = self.replicas.config.own;
-        let Takeover { shards, failed_replicas } = match self.ledger.session {
+        let own = self.replica_config.own;
+        let Takeover { shards, failed_replicas } = match self.session {
             Session::Open(_) if !self.is_replicated() => return,
-            Session::Open(_) => self.plan_takeover(now_ms),
+            Session::Open(_) => plan_takeover(self),
             // The others keep serving the shards until this process has caught up.
             Session::Opening if self.is_replicated() => {
                 Takeover { shards: ShardSet::default(), failed_replicas: vec![own] }
             }
             Session::Opening => Takeover { shards: ShardSet::ALL, failed_replicas: Vec::new() },
         };
-        if shards.is_empty() && self.ledger.session != Session::Opening {
-            return self.ledger.ownership.claim_start_ms = None;
+        if shards.is_empty() && self.session != Session::Opening {
+            return self.ownership.claim_start_ms = None;
         }
         let (sessions, shards) =
-            (&self.ledger.index_writer.cursor.sessions, shards | self.get_owned_shards());
+            (&self.index_writer.cursor.sessions, shards | self.get_owned_shards());
         let session = sessions.get_session(own).map_or(own.get_first_session(), |it| it.number + 1);
         let claim = ShardClaim {
-            opening: SessionOpening {
-                member: self.ledger.member,
-                session,
-                nonce: self.ledger.nonce,
-            },
+            opening: SessionOpening { member: self.member, session, nonce: self.nonce },
             shards,
             replaced_sessions: sessions.list_owning_sessions(shards).collect(),
             failed_replicas,
         };
-        let entry = EntryBody::ShardClaim(claim).sign(&self.ledger.network, &*self.keys.current);
-        self.ledger.follower.broadcast_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
-        self.ledger.ownership.claim_due_ms = now_ms + CLAIM_RETRY_INTERVAL_MS;
-        self.ledger.ownership.claim_start_ms.get_or_insert(now_ms);
+        let entry = EntryBody::ShardClaim(claim).sign(&self.network, keystore);
+        self.follower.broadcast_entry(now_ms, &codec::encode(&entry), outbox);
+        self.ownership.claim_due_ms = now_ms + CLAIM_RETRY_INTERVAL_MS;
+        self.ownership.claim_start_ms.get_or_insert(now_ms);
     }
 
     /// Sets [`Ownership::has_outdated_count`] from a `claim` that the index does not have yet.
     fn compare_replica_counts(&mut self, claim: &ShardClaim) {
-        let (ReplicaConfig { own, count }, claimant) = (self.replicas.config, claim.get_replica());
-        let previous = self.ledger.index_writer.cursor.sessions.get_session(claimant);
+        let (ReplicaConfig { own, count }, claimant) = (self.replica_config, claim.get_replica());
+        let previous = self.index_writer.cursor.sessions.get_session(claimant);
         let claimant_count = parse_session_nonce(claim.opening.nonce).1;
-        if self.ledger.session != Session::Opening
+        if self.session != Session::Opening
             && previous.is_none_or(|it| it.state != claim.opening.nonce)
             && (claimant_count <= usize::from(own.0) || count <= usize::from(claimant.0))
         {
@@ -120,52 +160,50 @@ impl Gateway {
                 claimant_count,
                 "a gateway process has started with another number of replicas; this one grants no advice until it is restarted"
             );
-            self.ledger.ownership.has_outdated_count = true;
+            self.ownership.has_outdated_count = true;
         }
     }
 
     /// Applies a `claim` of the member that the block with `header` has granted.
     pub(crate) fn apply_claim(
         &mut self,
-        now_ms: u64,
         header: &Header,
         claim: &ShardClaim,
-    ) -> Result<(), GatewayError> {
+        outbox: &mut Outbox,
+    ) -> Result<Option<ShardChange>, GatewayError> {
         let (previous_shards, writable_shards) =
             (self.get_owned_shards(), self.get_writable_shards());
         self.compare_replica_counts(claim);
-        self.ledger.index_writer.apply_own_claim(claim)?;
+        self.index_writer.apply_own_claim(claim)?;
         // A claim in progress may name a session that has ended.
-        (self.ledger.ownership.claim_due_ms, self.ledger.ownership.claim_start_ms) = (0, None);
-        let is_own_replica = claim.get_replica() == self.replicas.config.own;
-        let is_own = is_own_replica && claim.opening.nonce == self.ledger.nonce;
-        match self.ledger.session {
+        (self.ownership.claim_due_ms, self.ownership.claim_start_ms) = (0, None);
+        let is_own_replica = claim.get_replica() == self.replica_config.own;
+        let is_own = is_own_replica && claim.opening.nonce == self.nonce;
+        match self.session {
             Session::Opening if is_own => {
-                self.ledger.follower.set_records_member(None, &mut self.outbox);
-                self.ledger.ownership.first_position = header.next_position;
+                self.follower.set_records_member(None, outbox);
+                self.ownership.first_position = header.next_position;
             }
-            Session::Opening => return Ok(()),
+            Session::Opening => return Ok(None),
             Session::Open(_) if !is_own && (is_own_replica || !self.is_replicated()) => {
                 return Err(GatewayError::Superseded);
             }
             Session::Open(_) => {}
         }
         if is_own {
-            self.ledger.session = Session::Open(claim.opening.session);
-            self.ledger.ownership.opening_height = header.height;
-            self.ledger.ownership.retained_shards = writable_shards;
+            self.session = Session::Open(claim.opening.session);
+            self.ownership.opening_height = header.height;
+            self.ownership.retained_shards = writable_shards;
         }
         let shards = self.get_owned_shards();
         if shards.contains(Shard::STATEMENTS) && !previous_shards.contains(Shard::STATEMENTS) {
-            self.ledger.ownership.first_statement_position = header.next_position;
+            self.ownership.first_statement_position = header.next_position;
         }
         if shards != previous_shards && self.is_replicated() {
             let (claimant, failed) = (claim.get_replica().0, &claim.failed_replicas);
             info!(shard_count = shards.len(), claimant, ?failed, "the owned shards changed");
         }
-        self.submissions.payments.pipeline.set_shards(shards, is_own);
-        self.replicas.handle_gained_shards(shards - previous_shards);
-        self.handle_ownership_change(now_ms, claim);
-        Ok(())
+        let gained_shards = shards - previous_shards;
+        Ok(Some(ShardChange { is_new_session: is_own, owned_shards: shards, gained_shards }))
     }
 }

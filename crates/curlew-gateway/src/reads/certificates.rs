@@ -8,7 +8,8 @@ use curlew_messages::Network;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::evidence::Evidence;
 
-use crate::{Gateway, GatewayError};
+use super::Reader;
+use crate::error::GatewayError;
 
 /// Why a gateway serves no certificate for an accepted transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,15 +33,12 @@ pub struct CertificateAssembler {
     local: Evidence,
 }
 
-impl Gateway {
-    /// Returns the certificate parts that the gateway holds in memory for `position`.
-    pub fn collect_evidence(&self, position: u64) -> Evidence {
-        let own_batch = self.find_own_batch(position);
+impl Reader<'_> {
+    pub(crate) fn collect_evidence(&self, position: u64) -> Evidence {
+        let own_batch = self.submissions.find_own_batch(position);
         let mut evidence =
             own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default();
-        evidence.votes.extend(
-            self.durability.stored_votes.find_votes(position).into_iter().flatten().cloned(),
-        );
+        evidence.votes.extend(self.durability.find_stored_votes(position).cloned());
         evidence
     }
 
@@ -49,17 +47,16 @@ impl Gateway {
         &self,
         position: u64,
     ) -> Result<Option<Evidence>, GatewayError> {
-        let Some((_, index)) = self.find_own_batch(position) else { return Ok(None) };
+        let Some((_, index)) = self.submissions.find_own_batch(position) else { return Ok(None) };
         let verdict =
             self.ledger.index_writer.read_batch(position, |record| record.verdicts.get(index))?;
         Ok(verdict.map(|_| self.collect_evidence(position)))
     }
 
-    /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.
-    pub fn create_assembler(&self, position: u64) -> Option<CertificateAssembler> {
+    pub(crate) fn create_assembler(&self, position: u64) -> Option<CertificateAssembler> {
         Some(CertificateAssembler {
             network: self.ledger.network.clone(),
-            beacon_key: self.beacon_key()?.clone(),
+            beacon_key: self.ledger.beacon_key()?.clone(),
             position,
             local: self.collect_evidence(position),
         })

@@ -5,9 +5,10 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::Shard;
 use curlew_rules::TransactionKind;
 
+use super::Reader;
+use crate::error::GatewayError;
 use crate::submission::placeholders::explain_placeholder;
 use crate::tags::TaggedPayment;
-use crate::{Gateway, GatewayError};
 
 pub(crate) const FOREIGN_SHARD_REASON: &str = "another gateway process owns the payment's shard";
 
@@ -35,35 +36,33 @@ impl Attempt {
         self.ordering.is_some_and(|(own_position, _)| own_position < position)
     }
 
-    /// Whether `gateway` made it, and no other process can have served a later state.
-    pub(crate) fn is_exclusive(&self, gateway: &Gateway) -> bool {
-        self.is_own
-            && !gateway.durability.verdict_queries.unverified_own_tags.contains(&self.content_tag)
+    /// Whether this process made it, and no other process can have served a later state.
+    pub(crate) fn is_exclusive(&self, reader: &Reader<'_>) -> bool {
+        self.is_own && !reader.durability.is_unverified(self.content_tag)
     }
 
     /// Returns the state to serve. Another process may have served a later one.
-    pub(crate) fn filter_state(&self, gateway: &Gateway) -> Result<PaymentState, &'static str> {
+    pub(crate) fn filter_state(&self, reader: &Reader<'_>) -> Result<PaymentState, &'static str> {
         match self.state {
-            state if self.is_exclusive(gateway) => Ok(state),
+            state if self.is_exclusive(reader) => Ok(state),
             PaymentState::Pending => Err("the ledger has yet to decide an earlier attempt"),
-            state => (gateway.get_recovery().filter_state(state)).or_else(|reason| {
-                gateway.durability.verdict_queries.get_state(state).ok_or(reason)
-            }),
+            state => (reader.get_recovery().filter_state(state))
+                .or_else(|reason| reader.durability.get_queried_state(state).ok_or(reason)),
         }
     }
 }
 
-impl Gateway {
+impl Reader<'_> {
     /// Returns this process's answer to a lookup, or the reason why it has none.
     pub(crate) fn look_up_payment(
         &self,
         id_tag: Tag,
     ) -> Result<Result<Option<PaymentState>, &'static str>, GatewayError> {
         let (recovery, attempt) = (self.get_recovery(), self.find_payment(id_tag)?);
-        let is_owned = self.get_writable_shards().contains(Shard::from_id_tag(id_tag));
+        let is_owned = self.ledger.get_writable_shards().contains(Shard::from_id_tag(id_tag));
         Ok(match attempt.filter(|attempt| !attempt.is_interrupted) {
             Some(attempt) if attempt.state.get_outcome().is_some() => Ok(Some(attempt.state)),
-            _ if self.is_replicated() && !is_owned => Err(FOREIGN_SHARD_REASON),
+            _ if self.ledger.is_replicated() && !is_owned => Err(FOREIGN_SHARD_REASON),
             Some(attempt) => attempt.filter_state(self).map(Some),
             None => recovery.check_absence().map(|()| None),
         })
@@ -82,15 +81,13 @@ impl Gateway {
         Ok(self.find_transaction(payment.id_tag, payment.payment.kind)?.map(
             |attempt @ Attempt { content_tag: tag, .. }| {
                 let is_equal = tag == payment.content_tag
-                    || payment.find_content_key(&self.keys, tag).is_some();
+                    || payment.find_content_key(self.keys, tag).is_some();
                 Attempt { content_tag: if is_equal { payment.content_tag } else { tag }, ..attempt }
             },
         ))
     }
 
-    /// Returns the latest attempt of the payment with `id_tag` that this process knows of. Only
-    /// [`Request::FindPayment`](crate::Request::FindPayment) gives a state that may be served.
-    pub fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
+    pub(crate) fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
         self.find_transaction(id_tag, TransactionKind::Payment)
     }
 

@@ -6,7 +6,8 @@ use curlew_indexer::index::Index;
 use curlew_messages::Network;
 use curlew_rules::{BalanceStatement, SettlementDate};
 
-use crate::{MemberKeys, TaggedPayment};
+use crate::keys::MemberKeys;
+use crate::tags::TaggedPayment;
 
 /// How many days before a statement its predecessor is searched for.
 const MAX_STATEMENT_GAP_DAYS: usize = 366;

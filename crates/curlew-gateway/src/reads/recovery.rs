@@ -3,20 +3,17 @@
 //! Another process of the member may have served more than this index holds: the ledger's results since
 //! the last flush, and verdicts that the ledger lacks. No disk shows whether it did, so a process calls the
 //! verdict of a payment that it did not deal pending only after it has
-//! [asked the holders](crate::verdict_durability::verdict_queries).
+//! [asked the holders](crate::verdict_durability).
 
 use curlew_api::{Page, PaymentState};
-use curlew_messages::block::CertifiedBlock;
 use curlew_rules::MemberId;
 
-use crate::{Gateway, GatewayError};
+use super::Reader;
 
 /// Why the gateway gives no answer that is not final.
 pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 /// Why the gateway does not call a verdict pending.
 pub const UNRECORDED_VERDICT_REASON: &str = "an earlier or another gateway process may have served a verdict that the ledger lacks; the gateway waits for the payment's holders";
-/// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
-const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
 
 /// How far a gateway has caught up with its earlier processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -117,53 +114,19 @@ impl Recovery {
     }
 }
 
-impl Gateway {
-    /// Returns the limits on the answers from the index, as of the last [`Self::handle_timeout`].
-    pub fn get_recovery(&self) -> Recovery {
+impl Reader<'_> {
+    pub(crate) fn get_recovery(&self) -> Recovery {
         let (member, verified_position) =
-            (self.ledger.member, self.durability.verdict_queries.verified_position);
-        let timeout_position = self.durability.verdict_queries.timeout_position;
-        if !self.has_complete_index() {
+            (self.ledger.member, self.durability.get_verified_position());
+        let timeout_position = self.durability.get_timeout_position();
+        if !self.ledger.has_complete_index() {
             Recovery::IncompleteIndex
-        } else if self.is_replicated() {
+        } else if self.ledger.is_replicated() {
             Recovery::Replicated { member, verified_position, timeout_position }
         } else {
             let first_position = self.ledger.ownership.first_position;
             Recovery::CompleteIndex { member, first_position, verified_position, timeout_position }
         }
-    }
-
-    /// Whether the gateway receives blocks as the ledger finalizes them.
-    pub fn is_current(&self, now_ms: u64) -> bool {
-        matches!(self.ledger.session, crate::Session::Open(_))
-            && self.ledger.follower.is_synchronized(now_ms)
-            && self.ledger.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
-    }
-
-    /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
-    /// follower's bounded queue.
-    pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        while !self.ledger.index_writer.index().is_buffer_full()
-            && !self.is_awaiting_records()
-            && !self.catch_up.is_importing()
-            && let Some(followed) = self.ledger.follower.poll_block()
-        {
-            let block = followed.block.clone();
-            if block.result.header.height == self.height() {
-                self.verify_cursor(&block)?;
-                continue;
-            }
-            self.apply_block(now_ms, followed)?;
-        }
-        Ok(())
-    }
-
-    /// Checks that the index was built from this ledger, whose beacon depends on the result of
-    /// `block`. The store guarantees that the other rows are those that the cursor was written
-    /// with.
-    fn verify_cursor(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
-        let is_equal = self.ledger.index_writer.cursor.beacon == Some(block.beacon());
-        if is_equal { Ok(()) } else { Err(GatewayError::ForeignIndex { height: self.height() }) }
     }
 }
 

@@ -23,7 +23,7 @@ use curlew_rules::{MemberId, MemberTotals, SettlementDate};
 use itertools::Itertools;
 use zeroize::Zeroizing;
 
-use crate::Gateway;
+use crate::ledger::LedgerView;
 
 /// The first delay before a request is repeated; it then doubles.
 const MIN_REQUEST_INTERVAL_MS: u64 = 2 * TotalsShare::MIN_REPLY_INTERVAL_MS;
@@ -132,20 +132,21 @@ impl TotalsFetcher {
             None => shares.extend(new_shares),
         }
     }
-}
 
-impl Gateway {
-    /// Returns the member's totals of `date`. It sends nothing.
-    pub fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, TotalsError> {
-        match self.totals.dates.get(&date) {
+    pub(crate) fn get_totals(
+        &self,
+        date: SettlementDate,
+        ledger: &LedgerView,
+    ) -> Result<MemberTotals, TotalsError> {
+        match self.dates.get(&date) {
             Some((_, Progress::Fetching(_))) => Err(TotalsError::Fetching),
             Some((_, Progress::Decoded(totals))) => Ok(totals.clone()),
-            None if !self.has_complete_index() => Err(TotalsError::Fetching),
-            None => match self.ledger.calendar.get_phase(date) {
+            None if !ledger.has_complete_index() => Err(TotalsError::Fetching),
+            None => match ledger.calendar.get_phase(date) {
                 None | Some(Phase::CutOff) => Err(TotalsError::NotFixed),
                 Some(Phase::Closed) => Err(TotalsError::NotHeld),
                 // The member has joined since.
-                Some(_) if self.totals.held_dates.contains(&date) => Ok(MemberTotals::default()),
+                Some(_) if self.held_dates.contains(&date) => Ok(MemberTotals::default()),
                 Some(Phase::TotalsFixed(filing)) if filing.currencies.is_empty() => {
                     Ok(MemberTotals::default())
                 }

@@ -11,12 +11,13 @@ use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::shards::{ReplicaId, Shard};
 
-use super::GROUP_ISOLATION_REASON;
-use super::advices::{Presentation, count_grants, select_transaction};
+use super::advices::{count_grants, select_transaction};
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireStatement};
-use crate::{
-    Admission, ClientOutput, Gateway, MAX_PENDING_COUNT, Rejection, Request, RequestId, Response,
-};
+use super::{GROUP_ISOLATION_REASON, ReplicaContext};
+use crate::admission::{Admission, Rejection};
+use crate::advice_log::Presentation;
+use crate::requests::{ClientOutput, Request, RequestId, Response};
+use crate::submission::pipeline::MAX_PENDING_COUNT;
 
 /// A request that no round has executed after this long fails.
 const REQUEST_TIMEOUT_MS: u64 = 10_000;
@@ -73,7 +74,7 @@ impl Coordinator {
     }
 }
 
-impl Gateway {
+impl ReplicaContext<'_> {
     pub(crate) fn coordinate_request(&mut self, now_ms: u64, id: RequestId, request: Request) {
         let replicas = &mut self.replicas;
         replicas.coordinator.item_count += request.count_items();
@@ -197,13 +198,17 @@ impl Gateway {
             Request::AcceptAdvice { .. } | Request::FindAdvice(_) => {
                 // A process that has not restarted since a removal still trusts its log, although the
                 // removed processes may have had the only marks of an accepted position.
-                let mut grantors = self.list_running_replicas();
+                let mut grantors = self.replicas.list_running_replicas(self.ledger);
                 grantors.retain(|&replica| {
                     let heartbeat = self.replicas.failover.get_heartbeat(replica);
                     heartbeat.is_none_or(|it| it.replica_count <= self.replicas.config.count)
                 });
                 if grantors.len() <= self.replicas.config.count / 2 {
-                    return if self.is_starting() { Ok(None) } else { Err(NO_MAJORITY_REASON) };
+                    return if self.replicas.is_starting(self.ledger) {
+                        Ok(None)
+                    } else {
+                        Err(NO_MAJORITY_REASON)
+                    };
                 }
                 Some(grantors.into_iter().map(|it| (it, Participant::default())).collect())
             }
@@ -325,7 +330,7 @@ impl Gateway {
                     let Reply::Evidence(Some(evidence)) = reply else { return None };
                     let evidence = Evidence::clone(evidence);
                     evidence
-                        .assemble(&self.ledger.network, self.beacon_key()?, position)
+                        .assemble(&self.ledger.network, self.ledger.beacon_key()?, position)
                         .map(Box::new)
                 })))
             }
@@ -375,7 +380,9 @@ impl Gateway {
         let payments = match open.request {
             Request::SubmitPayments(payments) => payments,
             Request::SubmitStatements(statements, _) => (statements.iter().zip(&revisions))
-                .flat_map(|(statement, revision)| self.tag_statement(statement, revision.number))
+                .flat_map(|(statement, revision)| {
+                    self.admitter().tag_statement(statement, revision.number)
+                })
                 .collect(),
             _ => unreachable!("only a submission has an admission"),
         };
@@ -388,12 +395,7 @@ impl Gateway {
                     Some(Progress::Returned | Progress::Conflict) => owner = None,
                     None => {}
                 }
-                self.replicas.forwarded.add_payment(
-                    payment,
-                    owner,
-                    state,
-                    &mut self.client_outputs,
-                );
+                self.replicas.forwarded.add_payment(payment, owner, state, self.client_outputs);
                 (id_tag, state)
             })
             .unzip();

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use curlew_messages::shards::{ReplicaId, SessionTable, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
-use super::ReplicaConfig;
-use crate::verdict_durability::peer_votes::VoteStatus;
+use crate::ledger::sessions::{ReplicaConfig, Takeover};
+use crate::verdict_durability::VoteStatus;
 
 /// A replica has failed after this many ticks without progress. Ticks are counted, not elapsed time,
 /// so a process that was itself paused blames no other.
@@ -57,12 +57,6 @@ struct PeerHealth {
     progress_tick_count: u32,
     /// The ticks with progress for which it has found this process failed without interruption.
     partition_tick_count: u32,
-}
-
-/// What this process's next claim changes.
-pub(crate) struct Takeover {
-    pub shards: ShardSet,
-    pub failed_replicas: Vec<ReplicaId>,
 }
 
 pub(super) struct Failover {

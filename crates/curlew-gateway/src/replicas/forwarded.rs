@@ -12,8 +12,11 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard};
 use foldhash::HashMap;
 
+use super::ReplicaContext;
 use super::message::{Progress, ReplicaMessage, WirePayment};
-use crate::{ClientOutput, Gateway, GatewayError, TaggedPayment};
+use crate::error::GatewayError;
+use crate::requests::ClientOutput;
+use crate::tags::TaggedPayment;
 
 #[derive(Default)]
 pub(super) struct ForwardedPayments {
@@ -114,7 +117,7 @@ impl ForwardedPayments {
     }
 }
 
-impl Gateway {
+impl ReplicaContext<'_> {
     /// Sends the payments that no replica pursues to the owners of their shards.
     pub(super) fn resume_unassigned_payments(&mut self) {
         if !self.replicas.forwarded.has_unassigned_payment {

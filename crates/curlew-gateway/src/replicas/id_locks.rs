@@ -10,9 +10,10 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
-use super::Replicas;
 use super::message::ReplicaMessage;
-use crate::{Gateway, RequestId, TaggedPayment};
+use super::{ReplicaContext, Replicas};
+use crate::requests::RequestId;
+use crate::tags::TaggedPayment;
 
 /// How long a lock outlasts its request or the link to its coordinator, so that the client can retry.
 const LOCK_TIMEOUT_MS: u64 = 30_000;
@@ -150,7 +151,7 @@ pub(super) struct OwnLocks {
     admitted: BTreeMap<RequestId, LockedTags>,
 }
 
-impl Gateway {
+impl ReplicaContext<'_> {
     /// Has every process lock the ids of `payments`, unless `request` holds that lock.
     pub(super) fn lock_ids(&mut self, request: RequestId, payments: &[TaggedPayment]) {
         if !self.replicas.own_locks.open.contains_key(&request) {

@@ -13,10 +13,11 @@ use curlew_rules::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::advices::{AdviceResult, SealedTransaction};
 use super::failover::Heartbeat;
 use super::id_locks::{LockId, LockedTags, RelayedLock};
-use crate::{Rejection, TaggedPayment};
+use crate::admission::Rejection;
+use crate::advice_log::{AdviceResult, SealedTransaction};
+use crate::tags::TaggedPayment;
 
 /// A decoded frame from another of the member's gateway processes.
 pub struct ReplicaFrame(pub(super) ReplicaMessage);

@@ -15,18 +15,13 @@ mod stall_probe;
 
 use std::collections::VecDeque;
 
-use curlew_api::PaymentState;
 use curlew_follower::recency::ReadBarrier;
-use curlew_messages::entry::Tag;
+use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
 
-pub use self::advices::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, SealedTransaction,
-};
 use self::advices::{Grants, RoundOutcome};
 use self::coordinator::Coordinator;
-pub(crate) use self::failover::Takeover;
 use self::failover::{Availability, Failover, Heartbeat};
 use self::forwarded::ForwardedPayments;
 use self::id_locks::{IdLocks, OwnLocks};
@@ -35,7 +30,15 @@ use self::message::{Denial, Progress, ReplicaMessage};
 use self::owner::{Reservations, Subscriptions};
 use self::records::RecordFetcher;
 use self::stall_probe::StallProbe;
-use crate::{ClientOutput, Gateway, GatewayError, Session};
+use crate::admission::Admitter;
+use crate::error::GatewayError;
+use crate::keys::MemberKeys;
+use crate::ledger::LedgerView;
+use crate::ledger::sessions::{ReplicaConfig, Session, Takeover};
+use crate::reads::Reader;
+use crate::requests::ClientOutput;
+use crate::submission::Submissions;
+use crate::verdict_durability::VerdictDurability;
 
 /// A process that reaches no other replica is isolated once its claim has had neither a block nor a
 /// [confirmation of a stall](StallProbe) for this long.
@@ -45,33 +48,11 @@ const GROUP_ISOLATION_TIMEOUT_MS: u64 = 1400;
 const GROUP_ISOLATION_REASON: &str =
     "the gateway reaches neither the ledger nor all of the member's other gateway processes";
 
-/// Which of its member's processes a gateway is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReplicaConfig {
-    /// This process; below `count`.
-    pub own: ReplicaId,
-    /// From 1 to [`MAX_REPLICA_COUNT`](curlew_messages::shards::MAX_REPLICA_COUNT).
-    pub count: usize,
-}
-
-impl Default for ReplicaConfig {
-    fn default() -> Self {
-        Self { own: ReplicaId(0), count: 1 }
-    }
-}
-
-impl ReplicaConfig {
-    /// The member's other processes.
-    pub fn list_peers(self) -> impl Iterator<Item = ReplicaId> {
-        ReplicaId::list(self.count).filter(move |&replica| replica != self.own)
-    }
-}
-
 pub(crate) struct Replicas {
-    pub config: ReplicaConfig,
+    config: ReplicaConfig,
     is_draining: bool,
     /// Why this process cannot have requests executed, as of the last tick.
-    pub connectivity: Result<(), &'static str>,
+    connectivity: Result<(), &'static str>,
     failover: Failover,
     record_fetcher: RecordFetcher,
     /// This process's height at the last tick.
@@ -122,11 +103,102 @@ impl Replicas {
     pub(crate) fn handle_gained_shards(&mut self, shards: ShardSet) {
         self.id_locks.handle_gained_shards(shards);
     }
+
+    pub(crate) fn read_barrier_mut(&mut self) -> &mut ReadBarrier {
+        &mut self.barrier
+    }
+
+    pub(crate) fn start_draining(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub(crate) fn has_ledger_quorum(&self, ledger: &LedgerView) -> bool {
+        self.record_fetcher.connected_firms.len() >= ledger.network.firm_quorum()
+    }
+
+    /// Fails if clients should use the member's other processes. Without a quorum of ledger nodes this one
+    /// can prove no read recent, although it still receives blocks.
+    pub(crate) fn check_replica_readiness(&self, ledger: &LedgerView) -> Result<(), &'static str> {
+        let is_usable =
+            |it: Heartbeat| it.has_ledger_quorum && it.availability == Availability::Available;
+        if !self.has_ledger_quorum(ledger) && self.failover.list_heartbeats().any(is_usable) {
+            return Err(
+                "the gateway reaches no quorum of ledger nodes, but another of the member's processes does",
+            );
+        }
+        self.connectivity
+    }
+
+    pub(crate) fn is_drained(&self, ledger: &LedgerView) -> bool {
+        let Self { coordinator, forwarded, .. } = self;
+        coordinator.item_count + forwarded.count_pending() == 0
+            && (ledger.get_owned_shards().is_empty() || !self.has_successor(ledger))
+    }
+
+    /// Whether the index is incomplete, or the state of another replica is still unknown.
+    pub(crate) fn is_starting(&self, ledger: &LedgerView) -> bool {
+        !ledger.has_complete_index() || self.failover.is_starting()
+    }
+
+    pub(crate) fn plan_takeover(&self, now_ms: u64, ledger: &LedgerView) -> Takeover {
+        let sessions = &ledger.index_writer.cursor.sessions;
+        self.failover.plan_takeover(now_ms, self.get_availability(now_ms, ledger), sessions)
+    }
+
+    /// Returns this process once it has started, and the others that are neither starting nor stopping.
+    fn list_running_replicas(&self, ledger: &LedgerView) -> Vec<ReplicaId> {
+        let Self { config, failover, .. } = self;
+        let is_running = |&replica: &ReplicaId| match failover.get_heartbeat(replica) {
+            Some(heartbeat) => heartbeat.availability > Availability::Unavailable,
+            None => replica == config.own && ledger.has_complete_index(),
+        };
+        ReplicaId::list(config.count).filter(is_running).collect()
+    }
+
+    fn has_successor(&self, ledger: &LedgerView) -> bool {
+        self.list_running_replicas(ledger).iter().any(|&replica| replica != self.config.own)
+    }
+
+    fn get_availability(&self, now_ms: u64, ledger: &LedgerView) -> Availability {
+        if self.is_draining || self.is_starting(ledger) {
+            Availability::Unavailable
+        } else if self.failover.is_backing_off(now_ms)
+            || 2 * ledger.connected_auditors.len() <= ledger.network.auditors().count()
+        {
+            Availability::Degraded
+        } else {
+            Availability::Available
+        }
+    }
 }
 
-impl Gateway {
-    /// Handles a frame from the member's process `sender`.
-    pub fn handle_replica_frame(
+/// [`Replicas`] with the parts that execute its calls.
+pub(crate) struct ReplicaContext<'a> {
+    pub(crate) replicas: &'a mut Replicas,
+    pub(crate) keys: &'a MemberKeys,
+    pub(crate) ledger: &'a mut LedgerView,
+    pub(crate) submissions: &'a mut Submissions,
+    pub(crate) durability: &'a mut VerdictDurability,
+    pub(crate) client_outputs: &'a mut Vec<ClientOutput>,
+    pub(crate) outbox: &'a mut Outbox,
+}
+
+impl ReplicaContext<'_> {
+    fn reader(&self) -> Reader<'_> {
+        let Self { keys, ledger, submissions, durability, .. } = self;
+        Reader { keys, ledger, submissions, durability }
+    }
+
+    fn admitter(&mut self) -> Admitter<'_> {
+        let Self { keys, ledger, submissions, durability, .. } = self;
+        Admitter { keys, ledger, submissions, durability }
+    }
+
+    pub(crate) fn handle_replica_frame(
         &mut self,
         now_ms: u64,
         sender: ReplicaId,
@@ -138,10 +210,10 @@ impl Gateway {
         match message {
             ReplicaMessage::Heartbeat(it) => {
                 replicas.failover.handle_heartbeat(sender, it);
-                self.handle_vote_status(sender, it.vote_status);
+                self.durability.handle_vote_status(sender, it.vote_status, self.ledger);
             }
             ReplicaMessage::Call { round, min_height, is_synchronized, call } => {
-                let result = match self.height() >= min_height {
+                let result = match self.ledger.height() >= min_height {
                     true if !is_synchronized && self.needs_read_barrier(&call)? => {
                         Some(Err(Denial::Unsynchronized))
                     }
@@ -173,15 +245,10 @@ impl Gateway {
             ReplicaMessage::RelayLock(lock) => replicas.id_locks.add_relayed_lock(now_ms, lock),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
-                replicas.forwarded.apply_updates(sender, updates, &mut self.client_outputs);
+                replicas.forwarded.apply_updates(sender, updates, self.client_outputs);
             }
         }
         Ok(())
-    }
-
-    /// The read barrier. [`Self::handle_timeout`] sends the requests of its queries.
-    pub fn read_barrier_mut(&mut self) -> &mut ReadBarrier {
-        &mut self.replicas.barrier
     }
 
     pub(crate) fn handle_height(
@@ -192,55 +259,9 @@ impl Gateway {
         height: u64,
     ) {
         self.replicas.barrier.handle_reply(firm, request_id, height);
-        if height <= self.height() {
+        if height <= self.ledger.height() {
             self.replicas.stall_probe.add_confirmation(now_ms, firm);
         }
-    }
-
-    /// Asks the member's other processes to take over the shards. Requests are still answered.
-    pub fn start_draining(&mut self) {
-        (self.replicas.is_draining, self.tick_due_ms) = (true, 0);
-    }
-
-    /// Whether [`Self::start_draining`] was called.
-    pub fn is_draining(&self) -> bool {
-        self.replicas.is_draining
-    }
-
-    /// Whether enough ledger nodes are connected for a drain to finish.
-    pub fn has_ledger_quorum(&self) -> bool {
-        self.replicas.record_fetcher.connected_firms.len() >= self.ledger.network.firm_quorum()
-    }
-
-    /// Fails if clients should use the member's other processes. Without a quorum of ledger nodes this one
-    /// can prove no read recent, although it still receives blocks.
-    pub(crate) fn check_replica_readiness(&self) -> Result<(), &'static str> {
-        let is_usable =
-            |it: Heartbeat| it.has_ledger_quorum && it.availability == Availability::Available;
-        if !self.has_ledger_quorum() && self.replicas.failover.list_heartbeats().any(is_usable) {
-            return Err(
-                "the gateway reaches no quorum of ledger nodes, but another of the member's processes does",
-            );
-        }
-        self.replicas.connectivity
-    }
-
-    /// Whether every admitted payment is decided, and no shard is left that another process could own.
-    pub fn is_drained(&self) -> bool {
-        let Replicas { coordinator, forwarded, .. } = &self.replicas;
-        self.pending_count() + coordinator.item_count + forwarded.count_pending() == 0
-            && self.submissions.payments.unreported_acceptances.is_empty()
-            && self.submissions.payments.updates.is_empty()
-            && (self.get_owned_shards().is_empty() || !self.has_successor())
-    }
-
-    pub(crate) fn is_replicated(&self) -> bool {
-        self.replicas.config.count > 1
-    }
-
-    /// Whether the index is incomplete, or the state of another replica is still unknown.
-    pub(crate) fn is_starting(&self) -> bool {
-        !self.has_complete_index() || self.replicas.failover.is_starting()
     }
 
     /// Frames may have been lost in either case, so the work with `replica` starts again.
@@ -264,40 +285,40 @@ impl Gateway {
         self.replicas.forwarded.unassign_payments(has_moved);
     }
 
-    pub(crate) fn plan_takeover(&self, now_ms: u64) -> Takeover {
-        let sessions = &self.ledger.index_writer.cursor.sessions;
-        self.replicas.failover.plan_takeover(now_ms, self.get_availability(now_ms), sessions)
-    }
-
     /// Requests the missing records of the blocks below `end_height`. Ledger nodes announce a block
     /// before they serve its entries, so the latest block waits for the next one or for a whole tick.
     pub(crate) fn request_records(&mut self, now_ms: u64, end_height: u64) {
         let batches = &self.ledger.index_writer.cursor.unindexed_batches;
-        self.replicas.record_fetcher.send_requests(now_ms, batches, end_height, &mut self.outbox);
+        self.replicas.record_fetcher.send_requests(now_ms, batches, end_height, self.outbox);
     }
 
     pub(crate) fn handle_replica_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let (config, height) = (self.replicas.config, self.height());
+        let (config, height) = (self.replicas.config, self.ledger.height());
         for replica in self.replicas.failover.handle_tick(height) {
             self.reset_replica(replica);
         }
         for peer in config.list_peers() {
-            let availability = self.get_availability(now_ms);
+            let availability = self.replicas.get_availability(now_ms, self.ledger);
             let is_recipient_failed = !self.replicas.failover.is_reachable(peer);
             let heartbeat = Heartbeat {
                 replica_count: config.count,
                 height,
                 availability,
-                has_ledger_quorum: self.has_ledger_quorum(),
+                has_ledger_quorum: self.replicas.has_ledger_quorum(self.ledger),
                 is_recipient_failed,
-                vote_status: self.create_vote_status(now_ms, peer),
+                vote_status: self.durability.create_vote_status(
+                    now_ms,
+                    peer,
+                    self.ledger,
+                    self.submissions,
+                ),
             };
             self.send_to_replica(peer, ReplicaMessage::Heartbeat(heartbeat));
         }
         let previous_height = std::mem::replace(&mut self.replicas.tick_height, height);
         self.request_records(now_ms, previous_height + 1);
         if self.is_claiming_without_peer() {
-            StallProbe::send_requests(&self.ledger.network, &mut self.outbox);
+            StallProbe::send_requests(&self.ledger.network, self.outbox);
         }
         let connectivity = self.check_connectivity(now_ms);
         if std::mem::replace(&mut self.replicas.connectivity, connectivity).is_ok()
@@ -322,13 +343,9 @@ impl Gateway {
             self.notify_coordinators(released.into_iter().map(|it| (it, Progress::Returned)));
         }
         loop {
-            let height = self.height();
-            if self.replicas.barrier.advance(
-                now_ms,
-                height,
-                &mut self.ledger.follower,
-                &mut self.outbox,
-            ) {
+            let height = self.ledger.height();
+            if self.replicas.barrier.advance(now_ms, height, &mut self.ledger.follower, self.outbox)
+            {
                 self.retry_requests(now_ms);
             }
             let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };
@@ -336,13 +353,17 @@ impl Gateway {
         }
     }
 
-    /// Sends the new states of this process's payments to their clients or coordinators.
-    pub(crate) fn route_updates(&mut self, updates: Vec<(Tag, PaymentState)>) {
-        if self.is_replicated() {
+    /// Sends the new states of this process's payments to their clients or coordinators, if they are due.
+    pub(crate) fn publish_due_updates(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let updates = self.submissions.poll_updates(now_ms, self.ledger)?;
+        if updates.is_empty() {
+            return Ok(());
+        } else if self.ledger.is_replicated() {
             self.notify_coordinators(updates.into_iter().map(|it| (it.0, Progress::State(it.1))));
         } else {
             self.client_outputs.push(ClientOutput::Updates(updates));
         }
+        Ok(())
     }
 
     fn send_to_replica(&mut self, replica: ReplicaId, message: ReplicaMessage) {
@@ -366,32 +387,6 @@ impl Gateway {
         self.replicas.failover.is_reachable(owner).then_some(owner)
     }
 
-    /// Returns this process once it has started, and the others that are neither starting nor stopping.
-    fn list_running_replicas(&self) -> Vec<ReplicaId> {
-        let Replicas { config, failover, .. } = &self.replicas;
-        let is_running = |&replica: &ReplicaId| match failover.get_heartbeat(replica) {
-            Some(heartbeat) => heartbeat.availability > Availability::Unavailable,
-            None => replica == config.own && self.has_complete_index(),
-        };
-        ReplicaId::list(config.count).filter(is_running).collect()
-    }
-
-    fn has_successor(&self) -> bool {
-        self.list_running_replicas().iter().any(|&replica| replica != self.replicas.config.own)
-    }
-
-    fn get_availability(&self, now_ms: u64) -> Availability {
-        if self.replicas.is_draining || self.is_starting() {
-            Availability::Unavailable
-        } else if self.replicas.failover.is_backing_off(now_ms)
-            || 2 * self.connected_auditors.len() <= self.ledger.network.auditors().count()
-        {
-            Availability::Degraded
-        } else {
-            Availability::Available
-        }
-    }
-
     /// Whether this process has a session and needs a claim while another replica is unreachable.
     fn is_claiming_without_peer(&self) -> bool {
         let Replicas { config, failover, .. } = &self.replicas;
@@ -411,7 +406,7 @@ impl Gateway {
         let is_cut_off = |owner| {
             failover.is_takeover_deferred(now_ms, owner) || failover.has_one_way_partition(owner)
         };
-        if !self.is_replicated() {
+        if !self.ledger.is_replicated() {
             Ok(())
         } else if failover.is_stalled() {
             Err("the member's other gateway processes receive blocks that this one does not")

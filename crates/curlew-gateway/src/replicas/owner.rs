@@ -11,9 +11,14 @@ use foldhash::HashMap;
 
 use super::id_locks::list_locked_tags;
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
-use super::{AdviceCommand, Replicas};
+use super::{ReplicaContext, Replicas};
+use crate::admission::Admission;
 use crate::admission::payments::CheckedPayment;
-use crate::{Admission, Attempt, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
+use crate::advice_log::AdviceCommand;
+use crate::error::GatewayError;
+use crate::reads::lookup::Attempt;
+use crate::submission::pipeline::MAX_PENDING_COUNT;
+use crate::tags::TaggedPayment;
 
 /// The payments of rounds that are neither committed nor aborted.
 #[derive(Default)]
@@ -76,7 +81,7 @@ fn unwrap_payments(payments: Vec<WirePayment>) -> Vec<TaggedPayment> {
     payments.into_iter().map(|payment| payment.0).collect()
 }
 
-impl Gateway {
+impl ReplicaContext<'_> {
     /// Executes `call` of `round`. Returns `None` if the reply follows a disk write.
     pub(super) fn execute_call(
         &mut self,
@@ -107,15 +112,17 @@ impl Gateway {
             }
             Call::SubmitStatements(statements, position) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
-                let admission =
-                    self.submit_statements(now_ms, &statements, position)?.map_err(Denial::from);
+                let admission = self
+                    .admitter()
+                    .submit_statements(now_ms, &statements, position)?
+                    .map_err(Denial::from);
                 admission.map(|admission| self.create_reply(coordinator, admission))
             }
-            Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
+            Call::FindPayment(id_tag) => (self.reader().look_up_payment(id_tag)?)
                 .map(|state| Reply::Found(state.map(WireState)))
                 .map_err(|_| Denial::Deferred),
             Call::FindEvidence(position) => {
-                Ok(Reply::Evidence(self.find_served_evidence(position)?.map(Box::new)))
+                Ok(Reply::Evidence(self.reader().find_served_evidence(position)?.map(Box::new)))
             }
             Call::GrantAdvice { position, key_tag, transaction } => {
                 self.start_advice_command(
@@ -140,11 +147,11 @@ impl Gateway {
         };
         let can_change = |Attempt { state, .. }| {
             state.get_refusal_reason().is_some()
-                || self.durability.verdict_queries.has_batches() && !state.satisfies(Wait::Verdict)
+                || self.durability.has_queried_batches() && !state.satisfies(Wait::Verdict)
         };
         for WirePayment(TaggedPayment { id_tag, .. }) in payments {
             if self.replicas.subscriptions.contains_key(id_tag)
-                || self.find_payment(*id_tag)?.is_some_and(can_change)
+                || self.reader().find_payment(*id_tag)?.is_some_and(can_change)
             {
                 return Ok(true);
             }
@@ -172,14 +179,14 @@ impl Gateway {
             for part in &group {
                 is_lost_correction |=
                     matches!(part.payment.kind, TransactionKind::Statement { revision: 1.., .. })
-                        && self.find_attempt(part)?.is_none();
+                        && self.reader().find_attempt(part)?.is_none();
             }
             match self.check_forwarded(now_ms, &group, self.get_capacity())? {
                 Ok(checked)
                     if !is_lost_correction && !checked.iter().any(|it| it.follows_refusal) =>
                 {
                     let Admission { id_tags, states, .. } =
-                        self.admit_payments(now_ms, group, checked);
+                        self.admitter().admit_payments(now_ms, group, checked);
                     self.subscribe_coordinator(coordinator, &id_tags, &states);
                     updates
                         .extend(id_tags.into_iter().zip(states.into_iter().map(Progress::State)));
@@ -242,7 +249,8 @@ impl Gateway {
         if payments.iter().any(|payment| self.replicas.reservations.has_other_content(payment)) {
             return Ok(Err(Denial::Deferred));
         }
-        let checked = self.check_payments(now_ms, payments, capacity)?.map_err(Denial::from);
+        let checked =
+            self.reader().check_payments(now_ms, payments, capacity)?.map_err(Denial::from);
         Ok(checked.and_then(|checked| {
             let mut queued = payments.iter().zip(&checked).filter(|(_, it)| it.is_queued);
             match queued.any(|(payment, _)| self.replicas.id_locks.has_other_content(payment)) {
@@ -260,7 +268,7 @@ impl Gateway {
         capacity: usize,
     ) -> Result<Result<Reply, Denial>, GatewayError> {
         Ok(self.check_forwarded(now_ms, &payments, capacity)?.map(|checked| {
-            let admission = self.admit_payments(now_ms, payments, checked);
+            let admission = self.admitter().admit_payments(now_ms, payments, checked);
             self.create_reply(coordinator, admission)
         }))
     }

@@ -13,10 +13,9 @@ use curlew_messages::message::{MAX_REQUESTED_ENTRY_COUNT, Message, Outbox};
 use curlew_messages::{FirmId, NodeId};
 use itertools::Itertools;
 
-use crate::{Gateway, GatewayError, Session};
+use super::ReplicaContext;
+use crate::error::GatewayError;
 
-/// With this many batches that lack their records, the gateway applies no further block.
-const MAX_UNINDEXED_BATCH_COUNT: usize = 1024;
 /// The most blocks whose entries are requested from one ledger node at once.
 const MAX_REQUESTED_BLOCK_COUNT: usize = 16;
 /// After this long, the next ledger node is asked. A late reply still counts.
@@ -84,15 +83,7 @@ impl RecordFetcher {
     }
 }
 
-impl Gateway {
-    /// Whether the next block must wait for records. Until the session opens, the feed has the records
-    /// of each block, and they must not precede those that an earlier process left missing.
-    pub(crate) fn is_awaiting_records(&self) -> bool {
-        let limit =
-            if self.ledger.session == Session::Opening { 1 } else { MAX_UNINDEXED_BATCH_COUNT };
-        self.ledger.index_writer.cursor.unindexed_batches.len() >= limit
-    }
-
+impl ReplicaContext<'_> {
     /// Verifies the `entries` of the block at `height`, and indexes complete batches in ledger order.
     pub(crate) fn handle_entries(
         &mut self,

@@ -12,7 +12,6 @@ use curlew_proof::{BUNDLE_SIZE, Dealing};
 use curlew_rules::PublicTerms;
 
 use super::deal_frame::encode_deal;
-use crate::DealJob;
 
 /// It exists only in the memory of the process that committed the transactions.
 pub(crate) struct Dealer {
@@ -26,12 +25,18 @@ pub(crate) struct Dealer {
 }
 
 impl Dealer {
-    pub(crate) fn new(job: &DealJob, dealings: Vec<Dealing>) -> Self {
+    pub(crate) fn new(
+        height: u64,
+        batch: u64,
+        terms: Vec<PublicTerms>,
+        commitment_tree: MerkleTree,
+        dealings: Vec<Dealing>,
+    ) -> Self {
         Self {
-            height: job.height,
-            batch: job.batch,
-            terms: job.records.iter().map(|record| record.terms).collect(),
-            commitment_tree: job.commitment_tree.clone(),
+            height,
+            batch,
+            terms,
+            commitment_tree,
             proof_tree: MerkleTree::new(
                 dealings.iter().flat_map(Dealing::list_proof_leaves).collect(),
             ),

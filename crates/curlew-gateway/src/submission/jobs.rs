@@ -188,7 +188,10 @@ impl DealJob {
     /// Encodes each holder's deal from the `dealings` of the batch's bundles.
     pub(crate) fn encode_deals(&self, dealings: Vec<Dealing>) -> Dealt {
         let assignment = self.draw.assign_batch(self.batch, self.records.len());
-        let dealer = Box::new(Dealer::new(self, dealings));
+        let terms = self.records.iter().map(|record| record.terms).collect();
+        let commitment_tree = self.commitment_tree.clone();
+        let dealer =
+            Box::new(Dealer::new(self.height, self.batch, terms, commitment_tree, dealings));
         let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
         let encode_frame =
             |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));

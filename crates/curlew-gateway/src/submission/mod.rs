@@ -1,38 +1,166 @@
 //! The main path of an admitted payment: it is committed, ordered and dealt, and its votes are counted.
 
-pub(crate) mod deal_frame;
+mod batches;
+mod deal_frame;
 pub(crate) mod dealer;
 pub(crate) mod jobs;
 pub(crate) mod own_batch;
 pub(crate) mod payments;
 pub(crate) mod pipeline;
 pub(crate) mod placeholders;
-pub(crate) mod substitutes;
-pub(crate) mod votes;
-pub(crate) mod window;
+mod substitutes;
+mod votes;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use curlew_api::PaymentState;
+use curlew_follower::pacing::Now;
+use curlew_indexer::SessionId;
+use curlew_messages::block::Header;
+use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::day::BarReason;
+use curlew_messages::message::Outbox;
 
-use self::jobs::Job;
+use self::jobs::{Job, JobOutput, Output};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
 use self::votes::VoteQueue;
-use crate::keys::GroupKeys;
+use crate::error::GatewayError;
+use crate::keys::{GroupKeys, MemberKeys};
+use crate::ledger::LedgerView;
+use crate::ledger::sessions::Session;
+
+/// The least time between two rounds of updates. Votes arrive from one holder after another, and
+/// each round costs an index write and a response chunk for every open request.
+const PUBLICATION_INTERVAL_MS: u64 = 8;
 
 /// The payments and batches of this process.
 #[derive(Default)]
 pub(crate) struct Submissions {
     /// Loaded when the session opens.
-    pub(crate) group_keys: Arc<GroupKeys>,
+    group_keys: Arc<GroupKeys>,
     pub(crate) payments: Payments,
     /// The unsettled batches of this process, by first position.
     pub(crate) own_batches: BTreeMap<u64, OwnBatch>,
     vote_queue: VoteQueue,
     /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
     late_auditors: BTreeSet<AuditorId>,
-    pub(crate) publication_due_ms: u64,
-    pub(crate) jobs: Vec<Job>,
+    publication_due_ms: u64,
+    jobs: Vec<Job>,
+}
+
+impl Submissions {
+    /// The number of payments that are neither accepted nor finally refused.
+    pub(crate) fn pending_count(&self) -> usize {
+        self.payments.pipeline.pending_count()
+    }
+
+    /// Whether every admitted payment is decided, and that is published.
+    pub(crate) fn is_drained(&self) -> bool {
+        let Payments { unreported_acceptances, updates, .. } = &self.payments;
+        self.pending_count() == 0 && unreported_acceptances.is_empty() && updates.is_empty()
+    }
+
+    /// Call it once the index has the block that opened the first session.
+    pub(crate) fn load_group_keys(
+        &mut self,
+        ledger: &LedgerView,
+        keys: &MemberKeys,
+    ) -> Result<(), GatewayError> {
+        self.group_keys =
+            GroupKeys::load(ledger.index_writer.index(), &ledger.network, keys)?.into();
+        Ok(())
+    }
+
+    /// Starts the commit jobs that are due.
+    pub(crate) fn start_submissions(&mut self, now: Now, ledger: &LedgerView) {
+        let (Session::Open(number), Some(policy)) = (ledger.session, ledger.follower.policy())
+        else {
+            return;
+        };
+        let session = SessionId { number, nonce: ledger.nonce };
+        let pipeline = &mut self.payments.pipeline;
+        pipeline.apply_roster(&ledger.network);
+        let jobs = std::iter::from_fn(|| {
+            pipeline.poll_commit_job(now, ledger.member, session, policy, &self.group_keys)
+        });
+        self.jobs.extend(jobs.map(Job::Commit));
+    }
+
+    /// Sends the submissions again that the ledger is late with.
+    pub(crate) fn resend_submissions(
+        &mut self,
+        now: Now,
+        ledger: &mut LedgerView,
+        outbox: &mut Outbox,
+    ) {
+        for entry in self.payments.pipeline.poll_resubmissions(now) {
+            ledger.follower.broadcast_entry(now.time_ms, entry, outbox);
+        }
+    }
+
+    pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    /// Sends the submission or the deals of a finished job.
+    pub(crate) fn handle_job_output(
+        &mut self,
+        now_ms: u64,
+        JobOutput(output): JobOutput,
+        ledger: &mut LedgerView,
+        outbox: &mut Outbox,
+    ) {
+        match output {
+            Output::Committed(output) => {
+                let now = ledger.follower.get_now(now_ms);
+                if let Some(output) = self.payments.pipeline.handle_committed(now, output) {
+                    ledger.follower.broadcast_entry(now_ms, &output.entry, outbox);
+                }
+            }
+            Output::Dealt(dealt) => self.send_deals(now_ms, dealt, ledger, outbox),
+        }
+    }
+
+    /// Handles the end of the block with `header`, whose events are applied.
+    pub(crate) fn finish_block(&mut self, now_ms: u64, header: &Header) {
+        self.payments.pipeline.record_block(now_ms);
+        if let Some(policy) = header.policy {
+            self.payments.pipeline.void_outdated_submissions(policy.version);
+        }
+        // Only changes from votes wait. A delayed acceptance or refusal could reach a client after
+        // a lookup has shown it a later state.
+        self.publication_due_ms = 0;
+    }
+
+    /// Returns when [`Self::poll_updates`] has any without further input.
+    pub(crate) fn get_publication_due_time(&self) -> Option<u64> {
+        (!self.payments.updates.is_empty()).then_some(self.publication_due_ms)
+    }
+
+    /// Returns the new states of payments if they are due, after it has written the index that shows them.
+    pub(crate) fn poll_updates(
+        &mut self,
+        now_ms: u64,
+        ledger: &mut LedgerView,
+    ) -> Result<Vec<(Tag, PaymentState)>, GatewayError> {
+        for id_tag in self.payments.pipeline.remove_ineligible_payments() {
+            let state = PaymentState::Refused(BarReason::MemberNotEligible.into());
+            self.payments.updates.push((id_tag, state));
+            // The refusal frees the payment id, so it must precede the next admission.
+            self.publication_due_ms = 0;
+        }
+        if self.get_publication_due_time().is_none_or(|due_ms| now_ms < due_ms) {
+            return Ok(Vec::new());
+        }
+        self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
+        if ledger.index_writer.has_changes() {
+            ledger.index_writer.write_changes()?;
+        }
+        self.payments.statistics.publication_count += 1;
+        Ok(std::mem::take(&mut self.payments.updates))
+    }
 }

@@ -1,27 +1,32 @@
 //! A batch that this gateway dealt: its deals, the holders' votes and its certificate parts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use curlew_crypto::Digest;
+use curlew_crypto::{Digest, Seat};
 use curlew_follower::pacing::Now;
-use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
+use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Event};
 use curlew_messages::certificate::Inclusion;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::evidence::Evidence;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Outbox;
 use curlew_messages::report::{SignedVote, Tally, Vote};
+use curlew_messages::substitution::SeatMap;
 use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
 
 use super::dealer::{Dealer, group_seats_by_holder};
 use super::jobs::Dealt;
-use super::substitutes::Substitutes;
-use crate::verdict_durability::unrecorded_verdicts::UnrecordedVerdicts;
 
 /// An event, by its block and its index there.
+#[derive(Clone)]
 pub(crate) struct EventReference(pub(crate) Arc<CertifiedBlock>, pub(crate) usize);
 
 impl EventReference {
+    pub(crate) fn event(&self) -> &Event {
+        &self.0.result.events[self.1]
+    }
+
     pub(crate) fn prove(&self) -> CertifiedEvent {
         self.0.prove_event(self.1)
     }
@@ -59,12 +64,31 @@ impl VoteCount {
     }
 }
 
+/// A seat that witnesses have found late.
+pub(super) struct LateSeat {
+    pub(super) seat: Seat,
+    pub(super) due_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Substitutes {
+    /// Each witness's latest notice.
+    pub(super) notices: BTreeMap<FirmId, SeatMap>,
+    /// By transaction index.
+    pub(super) late_seats: BTreeMap<usize, LateSeat>,
+    /// By transaction index, the substitutes that have received a seat.
+    pub(super) tried: BTreeMap<usize, Vec<AuditorId>>,
+    /// How long the first holders took from the ordering until a seat was late. A substitute has as
+    /// long before further ones are tried.
+    pub(super) timeout_ms: Option<u64>,
+}
+
 pub(crate) struct OwnBatch {
     pub(crate) records: Vec<TransactionRecord>,
     /// By index.
-    pub(crate) admission_times_ms: Vec<u64>,
+    pub(super) admission_times_ms: Vec<u64>,
     pub(crate) ordered_at: Now,
-    pub(crate) dealt_ms: u64,
+    pub(super) dealt_ms: u64,
     policy_version: u64,
     ordering: EventReference,
     acceptance: Option<(EventReference, IndexSet)>,
@@ -72,14 +96,13 @@ pub(crate) struct OwnBatch {
     proof_root: Option<Digest>,
     pub(crate) assignment: Assignment,
     /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
-    pub(crate) dealer: Option<Box<Dealer>>,
-    pub(crate) substitutes: Substitutes,
+    pub(super) dealer: Option<Box<Dealer>>,
+    pub(super) substitutes: Substitutes,
     pub(crate) votes: Vec<SignedVote>,
     /// The events that recorded verdicts, with their transactions.
     recordings: Vec<(EventReference, IndexSet)>,
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(crate) count: VoteCount,
-    pub(crate) unrecorded: Option<UnrecordedVerdicts>,
 }
 
 impl OwnBatch {
@@ -106,7 +129,6 @@ impl OwnBatch {
             votes: Vec::new(),
             recordings: Vec::new(),
             count: VoteCount { tallies, verdicts: Outcomes::default() },
-            unrecorded: None,
         }
     }
 

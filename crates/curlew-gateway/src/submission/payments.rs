@@ -4,14 +4,26 @@ use curlew_api::{PaymentState, RequestTime};
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
-use curlew_messages::maintenance::day::{BarReason, Calendar};
+use curlew_messages::maintenance::day::Calendar;
 use curlew_rules::{Currency, SettlementDate, TransactionKind};
 use foldhash::HashMap;
 
 use super::own_batch::OwnBatch;
 use super::pipeline::Pipeline;
 use super::placeholders::{NO_PAYMENT_DATE, explain_placeholder};
-use crate::{Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
+
+/// Counts since the start of the process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GatewayStatistics {
+    /// Transactions that the ledger accepted.
+    pub accepted_count: u64,
+    /// Transactions that the ledger refused, retried ones included.
+    pub refused_count: u64,
+    /// Accepted transactions whose verdicts are final.
+    pub verdict_count: u64,
+    /// Rounds of updates, each of which follows a write of the index.
+    pub publication_count: u64,
+}
 
 /// The member's payments and the changes of their states.
 #[derive(Default)]
@@ -22,9 +34,9 @@ pub(crate) struct Payments {
     /// By statement, the latest time at which the member may have repeated the current revision, or was refused as early.
     pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
     /// By position, the acceptances of own payments that are reported as pending until they have a verdict or
-    /// are [flushed](crate::verdict_durability::acceptance_relay).
+    /// are [flushed](crate::verdict_durability).
     pub(crate) unreported_acceptances: HashMap<u64, (Tag, PaymentState)>,
-    pub(crate) updates: Vec<(Tag, PaymentState)>,
+    pub(super) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }
 
@@ -86,29 +98,5 @@ impl Payments {
             }
             self.updates.push((id_tag, state));
         }
-    }
-}
-
-impl Gateway {
-    /// Writes the index, and then publishes the updates that it shows, if they are due.
-    pub(crate) fn publish_due_updates(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        for id_tag in self.submissions.payments.pipeline.remove_ineligible_payments() {
-            let state = PaymentState::Refused(BarReason::MemberNotEligible.into());
-            self.submissions.payments.updates.push((id_tag, state));
-            // The refusal frees the payment id, so it must precede the next admission.
-            self.submissions.publication_due_ms = 0;
-        }
-        if !self.submissions.payments.updates.is_empty()
-            && now_ms >= self.submissions.publication_due_ms
-        {
-            self.submissions.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
-            if self.ledger.index_writer.has_changes() {
-                self.ledger.index_writer.write_changes()?;
-            }
-            self.submissions.payments.statistics.publication_count += 1;
-            let updates = std::mem::take(&mut self.submissions.payments.updates);
-            self.route_updates(updates);
-        }
-        Ok(())
     }
 }

@@ -5,52 +5,38 @@
 
 use std::collections::BTreeMap;
 
-use curlew_crypto::Seat;
 use curlew_messages::NodeId;
-use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::genesis::FirmId;
+use curlew_messages::message::Outbox;
 use curlew_messages::substitution::{MIN_SUBSTITUTION_FIRM_COUNT, SeatMap};
 
-use super::own_batch::OwnBatch;
-use crate::Gateway;
+use super::Submissions;
+use super::own_batch::{LateSeat, OwnBatch, Substitutes};
+use crate::ledger::LedgerView;
 
-/// A seat that witnesses have found late.
-struct LateSeat {
-    seat: Seat,
-    due_ms: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct Substitutes {
-    /// Each witness's latest notice.
-    notices: BTreeMap<FirmId, SeatMap>,
-    /// By transaction index.
-    late_seats: BTreeMap<usize, LateSeat>,
-    /// By transaction index, the substitutes that have received a seat.
-    tried: BTreeMap<usize, Vec<AuditorId>>,
-    /// How long the first holders took from the ordering until a seat was late. A substitute has as
-    /// long before further ones are tried.
-    timeout_ms: Option<u64>,
-}
-
-impl Gateway {
+impl Submissions {
     /// Deals a seat whose holder was late in an earlier batch to one substitute without waiting for
     /// notices, if the lane has an outside firm to spare.
-    pub(crate) fn deal_seats_of_late_auditors(&mut self, batch: u64) {
-        let Some(OwnBatch { assignment, .. }) = self.submissions.own_batches.get(&batch) else {
+    pub(crate) fn deal_seats_of_late_auditors(
+        &mut self,
+        batch: u64,
+        ledger: &LedgerView,
+        outbox: &mut Outbox,
+    ) {
+        let Some(OwnBatch { assignment, .. }) = self.own_batches.get(&batch) else {
             return;
         };
         let lane_auditors = &assignment.lane_auditors;
         if lane_auditors.len() <= MIN_SUBSTITUTION_FIRM_COUNT
-            || !lane_auditors.iter().any(|auditor| self.submissions.late_auditors.contains(auditor))
+            || !lane_auditors.iter().any(|auditor| self.late_auditors.contains(auditor))
         {
             return;
         }
         let seats = assignment.committees.iter().enumerate().filter_map(|(index, committee)| {
-            let (seat, _) =
-                committee.seats().find(|(_, id)| self.submissions.late_auditors.contains(id))?;
+            let (seat, _) = committee.seats().find(|(_, id)| self.late_auditors.contains(id))?;
             Some((index, seat))
         });
-        self.deal_to_substitutes(batch, &seats.collect());
+        self.deal_to_substitutes(batch, &seats.collect(), ledger, outbox);
     }
 
     /// Handles the notice of `witness`, and deals the seats that f + 1 witnesses have found late.
@@ -61,33 +47,41 @@ impl Gateway {
         witness: FirmId,
         batch: u64,
         seats: SeatMap,
+        ledger: &LedgerView,
+        outbox: &mut Outbox,
     ) {
         let Some(OwnBatch { dealer: Some(_), assignment, substitutes, ordered_at, .. }) =
-            self.submissions.own_batches.get_mut(&batch)
+            self.own_batches.get_mut(&batch)
         else {
             return;
         };
         let Substitutes { notices, late_seats, timeout_ms, .. } = substitutes;
         notices.insert(witness, seats);
         let seats =
-            SeatMap::find_common(notices.values(), self.ledger.network.max_faulty_firm_count() + 1);
+            SeatMap::find_common(notices.values(), ledger.network.max_faulty_firm_count() + 1);
         let mut due_seats = SeatMap::default();
         for (index, seat) in seats.iter() {
             let Some(committee) = assignment.committees.get(index) else { continue };
-            self.submissions.late_auditors.insert(committee.auditors()[seat.index()]);
+            self.late_auditors.insert(committee.auditors()[seat.index()]);
             let late = late_seats.entry(index).or_insert(LateSeat { seat, due_ms: 0 });
             if now_ms >= late.due_ms {
                 late.due_ms = now_ms + *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
                 due_seats.insert(index, late.seat);
             }
         }
-        self.deal_to_substitutes(batch, &due_seats);
+        self.deal_to_substitutes(batch, &due_seats, ledger, outbox);
     }
 
     /// Deals each of `seats` to one substitute more than its transaction has had so far.
-    fn deal_to_substitutes(&mut self, batch: u64, seats: &SeatMap) {
+    fn deal_to_substitutes(
+        &mut self,
+        batch: u64,
+        seats: &SeatMap,
+        ledger: &LedgerView,
+        outbox: &mut Outbox,
+    ) {
         let Some(OwnBatch { dealer: Some(dealer), assignment, substitutes, ordered_at, .. }) =
-            self.submissions.own_batches.get_mut(&batch)
+            self.own_batches.get_mut(&batch)
         else {
             return;
         };
@@ -95,12 +89,9 @@ impl Gateway {
         let mut ranked = assignment.lane_auditors.clone();
         let start_index = (ordered_at.height as usize).checked_rem(ranked.len());
         ranked.rotate_left(start_index.unwrap_or_default());
-        ranked.retain(|auditor| self.connected_auditors.contains(auditor));
+        ranked.retain(|auditor| ledger.connected_auditors.contains(auditor));
         ranked.sort_by_key(|id| {
-            (
-                self.ledger.suspended.binary_search(id).is_ok(),
-                self.submissions.late_auditors.contains(id),
-            )
+            (ledger.suspended.binary_search(id).is_ok(), self.late_auditors.contains(id))
         });
 
         let mut deals = BTreeMap::<_, Vec<_>>::new();
@@ -115,8 +106,7 @@ impl Gateway {
             }
         }
         for (substitute, seats) in deals {
-            self.outbox
-                .send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
+            outbox.send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
         }
     }
 }

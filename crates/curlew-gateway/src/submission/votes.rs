@@ -5,11 +5,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::SignedDigest;
+use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::report::SignedVote;
 
+use super::Submissions;
 use super::own_batch::VoteCount;
-use crate::Gateway;
+use crate::ledger::LedgerView;
 
 /// The longest that a vote waits for those that decide the rest of its batch.
 const VOTE_LINGER_MS: u64 = 30;
@@ -33,28 +35,29 @@ pub(crate) struct VoteQueue {
     forgers: BTreeSet<AuditorId>,
 }
 
-impl Gateway {
+impl Submissions {
     pub(crate) fn queue_votes(
         &mut self,
         now_ms: u64,
         sender: AuditorId,
         mut votes: Vec<SignedVote>,
+        ledger: &mut LedgerView,
     ) {
         votes.retain(|signed| signed.auditor == sender);
         for signed in votes {
-            let queue = &mut self.submissions.vote_queue;
+            let queue = &mut self.vote_queue;
             if queue.forgers.contains(&signed.auditor) {
                 // A message then costs at most one signature check that fails.
-                if self.count_votes(now_ms, vec![signed]) {
+                if self.count_votes(now_ms, vec![signed], ledger) {
                     continue;
                 }
                 return;
             }
-            let batch = self.submissions.own_batches.get(&signed.vote.batch);
+            let batch = self.own_batches.get(&signed.vote.batch);
             let Some(batch) = batch.filter(|batch| batch.is_relevant(&signed.vote)) else {
                 continue;
             };
-            self.submissions.late_auditors.remove(&sender);
+            self.late_auditors.remove(&sender);
             let queued = queue.batches.entry(signed.vote.batch).or_insert_with(|| QueuedVotes {
                 votes: Vec::new(),
                 unverified_count: batch.count.clone(),
@@ -68,7 +71,7 @@ impl Gateway {
             queue.vote_count += 1;
             if queue.vote_count >= MAX_QUEUED_VOTE_COUNT {
                 queue.batches.values_mut().for_each(|queued| queued.due_ms = 0);
-                self.count_queued_votes(now_ms);
+                self.count_queued_votes(now_ms, ledger);
             }
         }
     }
@@ -76,39 +79,42 @@ impl Gateway {
     /// Returns when to call [`Self::count_queued_votes`]. Votes that decide their batch wait only
     /// until the verdicts could be published.
     pub(crate) fn get_vote_due_time(&self) -> Option<u64> {
-        let due_ms =
-            self.submissions.vote_queue.batches.values().map(|queued| queued.due_ms).min()?;
-        Some(due_ms.max(self.submissions.publication_due_ms))
+        let due_ms = self.vote_queue.batches.values().map(|queued| queued.due_ms).min()?;
+        Some(due_ms.max(self.publication_due_ms))
     }
 
     /// Counts the votes of the batches that are due.
-    pub(crate) fn count_queued_votes(&mut self, now_ms: u64) {
-        let due =
-            self.submissions.vote_queue.batches.extract_if(.., |_, queued| now_ms >= queued.due_ms);
+    pub(crate) fn count_queued_votes(&mut self, now_ms: u64, ledger: &mut LedgerView) {
+        let due = self.vote_queue.batches.extract_if(.., |_, queued| now_ms >= queued.due_ms);
         let mut votes: Vec<_> = due.flat_map(|(_, queued)| queued.votes).collect();
-        self.submissions.vote_queue.vote_count -= votes.len();
+        self.vote_queue.vote_count -= votes.len();
         // Large votes leave more of the others redundant.
         votes.sort_by_cached_key(|signed| Reverse(signed.vote.outcomes.indices().len()));
-        self.count_votes(now_ms, votes);
+        self.count_votes(now_ms, votes, ledger);
     }
 
     /// Verifies and counts the `votes` that contribute to a verdict. Returns whether all were valid.
-    fn count_votes(&mut self, now_ms: u64, mut votes: Vec<SignedVote>) -> bool {
+    fn count_votes(
+        &mut self,
+        now_ms: u64,
+        mut votes: Vec<SignedVote>,
+        ledger: &mut LedgerView,
+    ) -> bool {
         let batches: BTreeSet<_> = votes.iter().map(|signed| signed.vote.batch).collect();
         let mut has_forgery = false;
         loop {
             let useful = self.extract_useful_votes(&mut votes);
-            let forgers = self.add_valid_votes(useful);
+            let forgers = self.add_valid_votes(useful, &ledger.network);
             if forgers.is_empty() {
                 break;
             }
             // Votes that a forgery made redundant are needed after all.
             has_forgery = true;
             votes.retain(|signed| !forgers.contains(&signed.auditor));
-            self.submissions.vote_queue.forgers.extend(forgers);
+            self.vote_queue.forgers.extend(forgers);
         }
-        let now = self.ledger.follower.get_now(now_ms);
-        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(now, batch));
+        let now = ledger.follower.get_now(now_ms);
+        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(now, batch, ledger));
         !has_forgery
     }
 
@@ -116,7 +122,7 @@ impl Gateway {
     fn extract_useful_votes(&self, votes: &mut Vec<SignedVote>) -> Vec<SignedVote> {
         let mut counts = BTreeMap::new();
         let is_useful = |signed: &mut SignedVote| {
-            self.submissions.own_batches.get(&signed.vote.batch).is_some_and(|batch| {
+            self.own_batches.get(&signed.vote.batch).is_some_and(|batch| {
                 let count = counts.entry(signed.vote.batch);
                 batch.tally_vote(signed, count.or_insert_with(|| batch.count.clone()))
             })
@@ -125,16 +131,19 @@ impl Gateway {
     }
 
     /// Adds the valid `votes` to their batches, and returns the senders of the others.
-    fn add_valid_votes(&mut self, votes: Vec<SignedVote>) -> BTreeSet<AuditorId> {
+    fn add_valid_votes(
+        &mut self,
+        votes: Vec<SignedVote>,
+        network: &Network,
+    ) -> BTreeSet<AuditorId> {
         let mut forgers = BTreeSet::new();
-        let claims: Vec<_> =
-            votes.iter().map(|signed| signed.to_claim(&self.ledger.network)).collect();
+        let claims: Vec<_> = votes.iter().map(|signed| signed.to_claim(network)).collect();
         let well_formed: Vec<_> = claims.iter().copied().flatten().collect();
         let mut validities = SignedDigest::verify_all(&well_formed).into_iter();
         for (signed, claim) in votes.into_iter().zip(claims) {
             if claim.and_then(|_| validities.next()) != Some(true) {
                 forgers.insert(signed.auditor);
-            } else if let Some(batch) = self.submissions.own_batches.get_mut(&signed.vote.batch) {
+            } else if let Some(batch) = self.own_batches.get_mut(&signed.vote.batch) {
                 batch.add_verified_vote(signed);
             }
         }

@@ -13,8 +13,9 @@ use curlew_messages::block::Event;
 use curlew_messages::message::Message;
 use curlew_messages::{IndexSet, NodeId};
 
+use super::DurabilityContext;
+use crate::error::GatewayError;
 use crate::submission::own_batch::EventReference;
-use crate::{Gateway, GatewayError};
 
 /// How long an accepted transaction may lack its verdict before its acceptance is flushed to the index.
 const STORAGE_TIMEOUT_MS: u64 = 500;
@@ -23,7 +24,7 @@ const RELAY_INTERVAL_MS: u64 = 2000;
 
 /// The acceptances of the member's unsettled batches, by first position.
 #[derive(Default)]
-pub(crate) struct AcceptanceRelay {
+pub(super) struct AcceptanceRelay {
     /// Those that are not in `stored` yet, with the arrival time of the earliest that each replaces.
     recent: BTreeMap<u64, (u64, EventReference)>,
     stored: StoredAcceptances,
@@ -34,17 +35,17 @@ pub(crate) struct AcceptanceRelay {
 }
 
 impl AcceptanceRelay {
-    pub(crate) fn load(index: &Index) -> io::Result<Self> {
+    pub(super) fn load(index: &Index) -> io::Result<Self> {
         Ok(Self { stored: StoredAcceptances::load(index)?, ..Self::default() })
     }
 
-    pub(crate) fn add_acceptance(&mut self, now_ms: u64, batch: u64, event: EventReference) {
+    pub(super) fn add_acceptance(&mut self, now_ms: u64, batch: u64, event: EventReference) {
         let arrival_ms = self.recent.get(&batch).map_or(now_ms, |&(arrival_ms, _)| arrival_ms);
         self.recent.insert(batch, (arrival_ms, event));
     }
 
     /// Removes the acceptance of the batch that `event` settles.
-    pub(crate) fn apply_event(&mut self, event: &Event) {
+    pub(super) fn apply_event(&mut self, event: &Event) {
         if let Event::Settled { batch } = event {
             self.recent.remove(batch);
             self.has_unwritten_change |= self.stored.events.remove(batch).is_some();
@@ -56,10 +57,10 @@ fn get_overdue(record: &BatchRecord) -> IndexSet {
     record.accepted - record.verdicts.indices() - record.written_off
 }
 
-impl Gateway {
+impl DurabilityContext<'_> {
     /// Stores, sends and reports the acceptances that are due.
     pub(crate) fn advance_acceptance_relay(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        if !self.catch_up.is_importing() {
+        if !self.ledger.catch_up.is_importing() {
             self.store_acceptances(now_ms)?;
             self.send_acceptances(now_ms)?;
         }

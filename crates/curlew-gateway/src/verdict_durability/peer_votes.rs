@@ -11,8 +11,11 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::ReplicaId;
 use serde::{Deserialize, Serialize};
 
+use super::VerdictDurability;
 use super::verdict_queries::MAX_QUERY_AGE_MS;
-use crate::{Gateway, Session};
+use crate::ledger::LedgerView;
+use crate::ledger::sessions::Session;
+use crate::submission::Submissions;
 
 /// The nonce of a process, and a value of its clock.
 type Timestamp = (Tag, u64);
@@ -37,55 +40,72 @@ pub(crate) struct PeerVotes {
     applicable: BTreeMap<ReplicaId, VoteStatus>,
 }
 
-impl Gateway {
+impl VerdictDurability {
     /// Returns the status for the next heartbeat to `peer`.
-    pub(crate) fn create_vote_status(&self, now_ms: u64, peer: ReplicaId) -> VoteStatus {
-        let Range { start, end } = self.get_own_unvoted_positions();
+    pub(crate) fn create_vote_status(
+        &self,
+        now_ms: u64,
+        peer: ReplicaId,
+        ledger: &LedgerView,
+        submissions: &Submissions,
+    ) -> VoteStatus {
+        let Range { start, end } = self.get_own_unvoted_positions(ledger, submissions);
         VoteStatus {
-            timestamp: (self.ledger.nonce, now_ms),
-            echo: self.durability.peer_votes.latest.get(&peer).map(|status| status.timestamp),
-            replica_count: self.replicas.config.count,
-            height: self.height(),
+            timestamp: (ledger.nonce, now_ms),
+            echo: self.peer_votes.latest.get(&peer).map(|status| status.timestamp),
+            replica_count: ledger.replica_config.count,
+            height: ledger.height(),
             unvoted_positions: [start, end],
         }
     }
 
-    pub(crate) fn handle_vote_status(&mut self, peer: ReplicaId, status: VoteStatus) {
-        let previous = self.durability.peer_votes.latest.insert(peer, status);
+    pub(crate) fn handle_vote_status(
+        &mut self,
+        peer: ReplicaId,
+        status: VoteStatus,
+        ledger: &LedgerView,
+    ) {
+        let previous = self.peer_votes.latest.insert(peer, status);
         let applicable =
-            previous.into_iter().chain([status]).rfind(|it| it.height <= self.height());
-        self.durability.peer_votes.applicable.extend(applicable.map(|status| (peer, status)));
+            previous.into_iter().chain([status]).rfind(|it| it.height <= ledger.height());
+        self.peer_votes.applicable.extend(applicable.map(|status| (peer, status)));
     }
 
     /// Returns positions at which no process of the member has counted an unrecorded verdict.
-    pub(crate) fn get_unvoted_positions(&self, now_ms: u64) -> Range<u64> {
-        let config = self.replicas.config;
+    pub(super) fn get_unvoted_positions(
+        &self,
+        now_ms: u64,
+        ledger: &LedgerView,
+        submissions: &Submissions,
+    ) -> Range<u64> {
+        let config = ledger.replica_config;
         let is_recent =
-            |(nonce, time_ms)| nonce == self.ledger.nonce && now_ms <= time_ms + MAX_QUERY_AGE_MS;
+            |(nonce, time_ms)| nonce == ledger.nonce && now_ms <= time_ms + MAX_QUERY_AGE_MS;
         let intersect = |positions: Range<u64>, peer| {
-            let status = self.durability.peer_votes.applicable.get(&peer)?;
+            let status = self.peer_votes.applicable.get(&peer)?;
             let [start, end] = status.unvoted_positions;
             (status.echo.is_some_and(is_recent) && status.replica_count == config.count)
                 .then(|| positions.start.max(start)..positions.end.min(end))
         };
-        config.list_peers().try_fold(self.get_own_unvoted_positions(), intersect).unwrap_or(0..0)
+        config
+            .list_peers()
+            .try_fold(self.get_own_unvoted_positions(ledger, submissions), intersect)
+            .unwrap_or(0..0)
     }
 
-    fn get_own_unvoted_positions(&self) -> Range<u64> {
-        if self.ledger.session == Session::Opening || self.ledger.ownership.has_outdated_count {
+    fn get_own_unvoted_positions(
+        &self,
+        ledger: &LedgerView,
+        submissions: &Submissions,
+    ) -> Range<u64> {
+        if ledger.session == Session::Opening || ledger.ownership.has_outdated_count {
             return 0..0;
         }
-        let own = self
-            .submissions
-            .own_batches
-            .iter()
-            .filter(|(_, batch)| !batch.get_unrecorded().is_empty());
-        let others = self
-            .durability
-            .stored_votes
-            .list_votes()
-            .chain(self.durability.verdict_queries.list_unrecorded_votes());
+        let own =
+            submissions.own_batches.iter().filter(|(_, batch)| !batch.get_unrecorded().is_empty());
+        let others =
+            self.stored_votes.list_votes().chain(self.verdict_queries.list_unrecorded_votes());
         let voted_batches = own.map(|(&batch, _)| batch).chain(others.map(|it| it.vote.batch));
-        self.ledger.ownership.first_position..voted_batches.min().unwrap_or(u64::MAX)
+        ledger.ownership.first_position..voted_batches.min().unwrap_or(u64::MAX)
     }
 }

@@ -17,9 +17,9 @@ use curlew_messages::verdict_votes::select_votes;
 use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use itertools::Itertools;
 
+use super::DurabilityContext;
 use super::verdict_queries::QUERY_LEASE_MS;
-use crate::submission::own_batch::OwnBatch;
-use crate::{Gateway, GatewayError};
+use crate::error::GatewayError;
 
 /// How long the ledger may lack a counted verdict before the gateway submits its votes.
 const RELAY_TIMEOUT_MS: u64 = 500;
@@ -31,7 +31,7 @@ const STORAGE_RETRY_INTERVAL_MS: u64 = 1000;
 const LEDGER_STORAGE_TIMEOUT_MS: u64 = 1000;
 
 /// The progress of one batch, from its first counted verdict until the ledger has recorded all of those.
-pub(crate) struct UnrecordedVerdicts {
+pub(super) struct UnrecordedVerdicts {
     relay_timeout: Timeout,
     request_due_ms: u64,
     /// The transactions whose votes this process has stored, and has asked the others to store.
@@ -88,24 +88,17 @@ impl UnrecordedVerdicts {
     }
 }
 
-impl OwnBatch {
-    fn list_overdue_votes(&self, now: Now) -> impl Iterator<Item = &SignedVote> {
-        let overdue = self.unrecorded.as_ref().filter(|it| it.relay_timeout.has_expired(now));
-        overdue.into_iter().flat_map(|_| select_votes(&self.votes, self.get_unrecorded()))
-    }
-}
-
 /// The verified votes on one batch.
-pub(crate) struct CountedVotes<'a> {
-    pub(crate) committees: &'a [Committee],
-    pub(crate) votes: &'a [SignedVote],
+pub(super) struct CountedVotes<'a> {
+    pub(super) committees: &'a [Committee],
+    pub(super) votes: &'a [SignedVote],
     /// The transactions that have a verdict by `votes`, and none on the ledger.
-    pub(crate) indices: IndexSet,
+    pub(super) indices: IndexSet,
 }
 
 impl CountedVotes<'_> {
     /// Sends the due requests, and returns the transactions whose verdicts may be served from now on.
-    pub(crate) fn advance_storage(
+    pub(super) fn advance_storage(
         self,
         progress: &mut Option<UnrecordedVerdicts>,
         now: Now,
@@ -152,13 +145,13 @@ impl CountedVotes<'_> {
     }
 }
 
-impl Gateway {
+impl DurabilityContext<'_> {
     /// Handles the confirmation of `sender` that it has stored the votes on `indices` of `batch`.
     pub(crate) fn handle_votes_stored(&mut self, sender: NodeId, batch: u64, indices: IndexSet) {
-        if let Some(OwnBatch { unrecorded: Some(progress), assignment, .. }) =
-            self.submissions.own_batches.get_mut(&batch)
+        if let Some(own_batch) = self.submissions.own_batches.get(&batch)
+            && let Some(Some(progress)) = self.durability.own_progress.get_mut(&batch)
         {
-            progress.add_confirmation(&assignment.committees, sender, indices);
+            progress.add_confirmation(&own_batch.assignment.committees, sender, indices);
         }
         if let Some(queried) = self.durability.verdict_queries.batches.get_mut(&batch)
             && let Some(progress) = &mut queried.recovery.storage
@@ -170,20 +163,20 @@ impl Gateway {
     /// Serves the verdicts whose votes are stored, and submits all votes that the ledger is late with.
     pub(crate) fn advance_unrecorded_verdicts(&mut self, now: Now) -> Result<(), GatewayError> {
         // Another process may call a verdict pending until its last query before the storage expires.
-        let delay_ms = if self.is_replicated() { QUERY_LEASE_MS } else { 0 };
-        for (&batch, own_batch) in &mut self.submissions.own_batches {
+        let delay_ms = if self.ledger.is_replicated() { QUERY_LEASE_MS } else { 0 };
+        for (&batch, own_batch) in &self.submissions.own_batches {
             let counted = CountedVotes {
                 committees: &own_batch.assignment.committees,
                 votes: &own_batch.votes,
                 indices: own_batch.get_unrecorded(),
             };
             let released = counted.advance_storage(
-                &mut own_batch.unrecorded,
+                self.durability.own_progress.entry(batch).or_default(),
                 now,
                 delay_ms,
                 &self.ledger.network,
                 &mut self.durability.stored_votes,
-                &mut self.outbox,
+                self.outbox,
             );
             let verdicts = own_batch.count.verdicts.select(released);
             if let Some(change) = self.ledger.index_writer.add_verdicts(batch, &verdicts) {
@@ -197,8 +190,12 @@ impl Gateway {
             }
         }
         self.advance_vote_recovery(now)?;
-        let own_votes =
-            self.submissions.own_batches.values().flat_map(|it| it.list_overdue_votes(now));
+        let is_overdue = |progress: &UnrecordedVerdicts| progress.relay_timeout.has_expired(now);
+        let own_votes = (self.submissions.own_batches.iter())
+            .filter(|(batch, _)| {
+                self.durability.own_progress[batch].as_ref().is_some_and(is_overdue)
+            })
+            .flat_map(|(_, it)| select_votes(&it.votes, it.get_unrecorded()));
         let votes = (own_votes.chain(self.durability.stored_votes.list_votes()))
             .chain(self.durability.verdict_queries.list_unrecorded_votes())
             .unique_by(|signed| (signed.vote.batch, signed.signature));
@@ -206,7 +203,7 @@ impl Gateway {
             now.time_ms,
             votes,
             &mut self.ledger.follower,
-            &mut self.outbox,
+            self.outbox,
         );
         Ok(self.durability.stored_votes.write_changes(self.ledger.index_writer.index())?)
     }

@@ -15,21 +15,23 @@ use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
 use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
 
+use super::DurabilityContext;
 use super::vote_recovery::VoteRecovery;
-use crate::{Gateway, GatewayError, Session};
+use crate::error::GatewayError;
+use crate::ledger::sessions::Session;
 
 /// How often the holders are asked, and their replies evaluated.
 const QUERY_INTERVAL_MS: u64 = 250;
 /// While another process runs, it can have votes stored at any time. An evaluation then uses only
 /// replies to queries of at most this age.
-pub(crate) const MAX_QUERY_AGE_MS: u64 = 1000;
+pub(super) const MAX_QUERY_AGE_MS: u64 = 1000;
 /// How long the result of such an evaluation is used.
 const RESULT_LIFETIME_MS: u64 = 500;
 /// The longest time from a query to a `pending` verdict that rests on it.
-pub(crate) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
+pub(super) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
 /// For this long after its ordering, only the dealing process serves the verdicts of a batch, and needs no
 /// query. It exceeds [`QUERY_LEASE_MS`].
-pub(crate) const DEALER_LEASE_MS: u64 = 5000;
+pub(super) const DEALER_LEASE_MS: u64 = 5000;
 /// A listing waits 2 to 3 times this long for the holders of a payment.
 const TIMEOUT_INTERVAL_MS: u64 = 10_000;
 /// A request that repeats a payment waits for its holders for this long, and for [`REPLY_BLOCK_COUNT`]
@@ -40,15 +42,15 @@ const REPLY_BLOCK_COUNT: u64 = 3;
 const MAX_SCANNED_BATCH_COUNT: usize = 16_384;
 
 /// A batch of the member that lacks a verdict, which another process may serve.
-pub(crate) struct QueriedBatch {
-    pub(crate) committees: Vec<Committee>,
+pub(super) struct QueriedBatch {
+    pub(super) committees: Vec<Committee>,
     /// The payments that are neither refused nor written off, and lack a verdict.
-    pub(crate) unfinished: IndexSet,
+    pub(super) unfinished: IndexSet,
     /// The transactions that each auditor holds, by its latest reply.
     holdings: BTreeMap<AuditorId, IndexSet>,
     /// What the holders have stored, or have voted.
-    pub(crate) votes: VerdictVotes,
-    pub(crate) recovery: VoteRecovery,
+    pub(super) votes: VerdictVotes,
+    pub(super) recovery: VoteRecovery,
     /// Those of `unfinished` whose verdicts no process has served, by the last evaluation.
     unserved: IndexSet,
     /// The time and the height at which requests stop waiting for the holders; `None` after both.
@@ -63,11 +65,11 @@ struct Reply {
 }
 
 #[derive(Default)]
-pub(crate) struct VerdictQueries {
+pub(super) struct VerdictQueries {
     /// By first position.
-    pub(crate) batches: BTreeMap<u64, QueriedBatch>,
+    pub(super) batches: BTreeMap<u64, QueriedBatch>,
     /// The content tags of the payments that this process has dealt, and whose verdicts another may have served.
-    pub(crate) unverified_own_tags: BTreeSet<Tag>,
+    pub(super) unverified_own_tags: BTreeSet<Tag>,
     replies: BTreeMap<AuditorId, Reply>,
     /// The auditors that have sent a vote with an invalid signature.
     forgers: BTreeSet<AuditorId>,
@@ -80,13 +82,13 @@ pub(crate) struct VerdictQueries {
     /// Whether replies were evaluated, which needs a complete index.
     has_evaluation: bool,
     /// No other process has served a verdict below this position that the ledger lacks.
-    pub(crate) verified_position: u64,
+    pub(super) verified_position: u64,
     expiry_ms: u64,
     /// The ledger's next position at the last 3 ends of a [`TIMEOUT_INTERVAL_MS`], oldest first.
     interval_positions: [u64; 3],
     interval_end_ms: u64,
     /// The queries below this position have timed out, and no reply to them had votes.
-    pub(crate) timeout_position: u64,
+    pub(super) timeout_position: u64,
 }
 
 fn get_unfinished(record: &BatchRecord) -> IndexSet {
@@ -133,12 +135,12 @@ impl QueriedBatch {
 }
 
 impl VerdictQueries {
-    pub(crate) fn has_batches(&self) -> bool {
+    pub(super) fn has_batches(&self) -> bool {
         !self.batches.is_empty()
     }
 
     /// Applies a change of `record` by the ledger.
-    pub(crate) fn update_batch(&mut self, record: &BatchRecord) {
+    pub(super) fn update_batch(&mut self, record: &BatchRecord) {
         if let Some(queried) = self.batches.get_mut(&record.first_position) {
             queried.unfinished = get_unfinished(record);
         }
@@ -146,7 +148,7 @@ impl VerdictQueries {
 
     /// Returns what to report for an accepted payment in `state`, which lacks a verdict, or `None` while the
     /// result is awaited. Unlike `verified_position`, it depends on no earlier payment.
-    pub(crate) fn get_state(&self, state: PaymentState) -> Option<PaymentState> {
+    pub(super) fn get_state(&self, state: PaymentState) -> Option<PaymentState> {
         let PaymentState::Accepted { position, policy_version, .. } = state else { return None };
         let (batch, queried) = self.batches.range(..=position).next_back()?;
         let index =
@@ -172,14 +174,14 @@ impl VerdictQueries {
         self.timeout_position = end_position.min(self.interval_positions[0]);
     }
 
-    pub(crate) fn list_unrecorded_votes(&self) -> impl Iterator<Item = &SignedVote> {
+    pub(super) fn list_unrecorded_votes(&self) -> impl Iterator<Item = &SignedVote> {
         self.batches.values().flat_map(|QueriedBatch { votes, unfinished, .. }| {
             select_votes(&votes.votes, votes.indices & *unfinished)
         })
     }
 }
 
-impl Gateway {
+impl DurabilityContext<'_> {
     /// Handles the reply of `auditor`, which had processed the block at `height`.
     pub(crate) fn handle_held_batches(
         &mut self,
@@ -206,7 +208,7 @@ impl Gateway {
 
     /// Updates [`VerdictQueries::verified_position`], and asks the holders again if that is due.
     pub(crate) fn advance_verdict_queries(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let is_replicated = self.is_replicated();
+        let is_replicated = self.ledger.is_replicated();
         if is_replicated && now_ms >= self.durability.verdict_queries.expiry_ms {
             self.durability.verdict_queries.verified_position = 0;
             for queried in self.durability.verdict_queries.batches.values_mut() {
@@ -217,10 +219,10 @@ impl Gateway {
         if !self.ledger.follower.is_synchronized(now_ms) {
             self.durability.verdict_queries.interval_positions = [0; 3];
         }
-        if self.catch_up.is_importing() {
+        if self.ledger.catch_up.is_importing() {
             self.durability.verdict_queries = VerdictQueries::default();
         } else if now_ms >= self.durability.verdict_queries.due_ms
-            || self.has_complete_index() && !self.durability.verdict_queries.has_evaluation
+            || self.ledger.has_complete_index() && !self.durability.verdict_queries.has_evaluation
         {
             self.durability.verdict_queries.due_ms = now_ms + QUERY_INTERVAL_MS;
             self.update_queried_batches(now_ms)?;
@@ -232,12 +234,13 @@ impl Gateway {
 
     fn evaluate_replies(&mut self, now_ms: u64) {
         // Until its session is replaced, an earlier process can have further votes stored.
-        if !self.has_complete_index() {
+        if !self.ledger.has_complete_index() {
             return;
         }
-        let is_replicated = self.is_replicated();
-        let unvoted_positions = self.get_unvoted_positions(now_ms);
-        let (height, queries) = (self.height(), &mut self.durability.verdict_queries);
+        let is_replicated = self.ledger.is_replicated();
+        let unvoted_positions =
+            self.durability.get_unvoted_positions(now_ms, self.ledger, self.submissions);
+        let (height, queries) = (self.ledger.height(), &mut self.durability.verdict_queries);
         if !std::mem::replace(&mut queries.has_evaluation, true) {
             queries.replies.clear();
             let deadline = Some(compute_deadline(now_ms, height));
@@ -285,7 +288,7 @@ impl Gateway {
         let seats = self.durability.verdict_queries.batches.values().flat_map(|queried| {
             queried.unfinished.iter().flat_map(|index| queried.committees[index].auditors())
         });
-        for auditor in &BTreeSet::from_iter(seats) & &self.connected_auditors {
+        for auditor in &BTreeSet::from_iter(seats) & &self.ledger.connected_auditors {
             let query = Message::GetHeldBatches { request_ms: now_ms };
             self.outbox.send(NodeId::Auditor(auditor), &query);
         }
@@ -293,7 +296,7 @@ impl Gateway {
 
     /// Removes the batches that the ledger has finished, and adds further ones from the index.
     fn update_queried_batches(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        let (height, is_replicated) = (self.height(), self.is_replicated());
+        let (height, is_replicated) = (self.ledger.height(), self.ledger.is_replicated());
         let create_batch =
             |record: &_| QueriedBatch::new(now_ms, height, &self.ledger.network, record);
         let (index, [older, newer]) =

@@ -12,25 +12,26 @@ use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::HeldBatch;
 use curlew_messages::{AuditorId, Committee, Network, Outcomes};
 
+use super::DurabilityContext;
 use super::unrecorded_verdicts::{CountedVotes, UnrecordedVerdicts};
 use super::verdict_queries::{DEALER_LEASE_MS, QueriedBatch};
+use crate::error::GatewayError;
 use crate::submission::own_batch::VoteCount;
-use crate::{Gateway, GatewayError};
 
 /// How long a batch is queried before the holders' own votes count. A ledger that is merely slow records
 /// them sooner, and needs no copy from each process.
 const RECOVERY_TIMEOUT_MS: u64 = 3000;
 
-pub(crate) struct VoteRecovery {
+pub(super) struct VoteRecovery {
     start_ms: u64,
     policy_version: u64,
     /// Each holder's verified vote. A later one covers all that still lacks a verdict.
     own_votes: BTreeMap<AuditorId, SignedVote>,
-    pub(crate) storage: Option<UnrecordedVerdicts>,
+    pub(super) storage: Option<UnrecordedVerdicts>,
 }
 
 impl VoteRecovery {
-    pub(crate) fn new(now_ms: u64, policy_version: u64) -> Self {
+    pub(super) fn new(now_ms: u64, policy_version: u64) -> Self {
         let start_ms = now_ms + RECOVERY_TIMEOUT_MS;
         Self { start_ms, policy_version, own_votes: BTreeMap::new(), storage: None }
     }
@@ -38,7 +39,7 @@ impl VoteRecovery {
 
 impl QueriedBatch {
     /// Adds the votes in the reply of `holder`.
-    pub(crate) fn add_votes(
+    pub(super) fn add_votes(
         &mut self,
         now_ms: u64,
         network: &Network,
@@ -68,10 +69,10 @@ impl QueriedBatch {
     }
 }
 
-impl Gateway {
+impl DurabilityContext<'_> {
     /// Has the votes of the queried batches stored, and serves the verdicts of those that are.
-    pub(crate) fn advance_vote_recovery(&mut self, now: Now) -> Result<(), GatewayError> {
-        let delay_ms = if self.is_replicated() { DEALER_LEASE_MS } else { 0 };
+    pub(super) fn advance_vote_recovery(&mut self, now: Now) -> Result<(), GatewayError> {
+        let delay_ms = if self.ledger.is_replicated() { DEALER_LEASE_MS } else { 0 };
         let mut released_verdicts = Vec::new();
         for (&batch, queried) in &mut self.durability.verdict_queries.batches {
             let QueriedBatch { committees, votes, unfinished, recovery, .. } = queried;
@@ -86,7 +87,7 @@ impl Gateway {
                 delay_ms,
                 &self.ledger.network,
                 &mut self.durability.stored_votes,
-                &mut self.outbox,
+                self.outbox,
             );
             if !released.is_empty() {
                 let verdicts = VoteCount::from_votes(committees, &votes.votes).verdicts;

@@ -1,0 +1,125 @@
+//! The life of an own batch: it is ordered, dealt, accepted, voted on and settled.
+
+use curlew_follower::pacing::Now;
+use curlew_follower::stages::Stage;
+use curlew_indexer::Change;
+use curlew_messages::block::{Batch, Event};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::message::Outbox;
+use curlew_messages::{LaneDraws, Network};
+
+use super::Submissions;
+use super::jobs::{DealJob, Dealt, Job};
+use super::own_batch::{EventReference, OwnBatch};
+use crate::error::GatewayError;
+use crate::ledger::LedgerView;
+
+impl Submissions {
+    /// Starts the deal job of `batch`, which this session submitted. `network` has the roster of its block.
+    pub(crate) fn deal_batch(
+        &mut self,
+        now: Now,
+        network: &Network,
+        batch: &Batch,
+        ordering: EventReference,
+        ledger: &mut LedgerView,
+    ) -> Result<(), GatewayError> {
+        let block = ordering.0.clone();
+        let ordered =
+            self.payments.pipeline.take_ordered(now.time_ms, batch).zip(ledger.follower.policy());
+        let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
+        // A copy of this process, resumed from a memory snapshot, has the same session and sequence
+        // numbers. Dealing its batch would report other payments as accepted.
+        let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
+        ledger.index_writer.add_own_batch(now.height, batch, Some(&records));
+        let admission_times_ms = self.payments.pipeline.list_admission_times_ms(&records);
+        let own_batch =
+            OwnBatch::new(records.clone(), admission_times_ms, policy.id.version, ordering, now);
+        self.own_batches.insert(batch.first_position, own_batch);
+        // A batch of placeholders has no shares.
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let (header, beacon) = (&block.result.header, block.beacon());
+        self.jobs.push(Job::Deal(DealJob {
+            height: header.height,
+            batch: batch.first_position,
+            beacon,
+            draw: LaneDraws::from_header(network, header, beacon)
+                .get_draw(batch.first_position)
+                .clone(),
+            policy: policy.compiled.clone(),
+            records,
+            commitment_tree,
+            payments,
+        }));
+        Ok(())
+    }
+
+    pub(super) fn send_deals(
+        &mut self,
+        now_ms: u64,
+        dealt: Dealt,
+        ledger: &LedgerView,
+        outbox: &mut Outbox,
+    ) {
+        let first_position = dealt.batch;
+        let Some(batch) = self.own_batches.get_mut(&first_position) else { return };
+        let duration_ms = now_ms - batch.ordered_at.time_ms;
+        self.payments.pipeline.stage_times.record(Stage::Proof, batch.records.len(), duration_ms);
+        batch.dealt_ms = now_ms;
+        batch.send_deals(dealt, outbox);
+        self.deal_seats_of_late_auditors(first_position, ledger, outbox);
+    }
+
+    /// Sends `auditor` its deals of the undecided batches again.
+    pub(crate) fn resend_deals(&self, auditor: AuditorId, outbox: &mut Outbox) {
+        self.own_batches.values().for_each(|batch| batch.resend_deal(auditor, outbox));
+    }
+
+    /// Applies the `change` that the event at `reference` has made to a batch of the member.
+    pub(crate) fn apply_event(
+        &mut self,
+        now: Now,
+        reference: EventReference,
+        change: Change<'_>,
+        calendar: &Calendar,
+    ) {
+        let mut own_batch = self.own_batches.get_mut(&change.record.first_position);
+        if let Some(own_batch) = &mut own_batch {
+            own_batch.count.verdicts.merge(&change.record.verdicts);
+            if let Some((_, acceptance)) = reference.event().get_acceptance() {
+                own_batch.record_acceptance(reference.clone(), acceptance.indices);
+                let accepted_count = (change.indices & acceptance.indices).len();
+                self.payments.pipeline.record_delay(accepted_count, own_batch.ordered_at, now);
+            }
+            if let Event::Voted { verdicts, .. } = reference.event() {
+                own_batch.add_recording(reference.clone(), verdicts.indices());
+            }
+            if change.record.is_closed {
+                own_batch.discard_deals();
+            }
+        }
+        self.payments.apply_change(now.time_ms, calendar, change, own_batch.as_deref());
+    }
+
+    /// Adds the acceptances that the counted verdicts imply. The verdicts themselves are served only
+    /// once they are [durable](crate::verdict_durability).
+    pub(crate) fn apply_counted_verdicts(&mut self, now: Now, batch: u64, ledger: &mut LedgerView) {
+        let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };
+        if let Some(change) = ledger.index_writer.add_acceptances(batch, &own_batch.count.verdicts)
+        {
+            own_batch.discard_deals_if_complete(change.record.accepted);
+            self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
+            ledger.activity.record_change(&change);
+            self.payments.apply_change(now.time_ms, &ledger.calendar, change, Some(own_batch));
+        }
+    }
+
+    pub(crate) fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {
+        let (first_position, batch) = self.own_batches.range(..=position).next_back()?;
+        let index = usize::try_from(position - first_position).ok()?;
+        (index < batch.records.len()).then_some((batch, index))
+    }
+}
