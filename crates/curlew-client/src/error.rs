@@ -74,9 +74,27 @@ impl ClientError {
             None => error.source(),
         };
         match cause {
-            _ if error.is::<rustls::Error>() => Self::Tls(error.to_string()),
+            _ if let Some(error) = error.downcast_ref() => Self::Tls(describe_tls_error(error)),
             Some(cause) => Self::from_transport(cause),
             None => Self::Connection(error.to_string()),
         }
+    }
+}
+
+/// Adds the remedy to the errors that ordinary certificates and proxies cause.
+fn describe_tls_error(error: &rustls::Error) -> String {
+    use rustls::{AlertDescription, CertificateError, Error};
+    match error {
+        Error::InvalidCertificate(CertificateError::Other(cause))
+            if cause.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
+        {
+            "its certificate has CA:TRUE; issue one with `curlew init certificate`, or with \
+             `basicConstraints=CA:FALSE`"
+                .into()
+        }
+        Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
+            "the server does not offer HTTP/2; enable it in the proxy".into()
+        }
+        error => error.to_string(),
     }
 }

@@ -26,6 +26,7 @@ mod failover;
 pub mod fuzzing;
 mod lines;
 mod reaudits;
+mod resolver;
 mod retry;
 mod statements;
 mod submission;

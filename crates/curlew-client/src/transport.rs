@@ -25,6 +25,7 @@ use tower::util::BoxCloneSyncService;
 
 use crate::config::read_text;
 use crate::failover::{Endpoint, Endpoints};
+use crate::resolver::Resolver;
 use crate::{ClientConfig, ClientError};
 
 /// The limit for a response that is not a stream; the largest policy is several times smaller.
@@ -64,7 +65,9 @@ impl Transport {
             .map_err(|error| ClientError::from_file(&config.token_file, error))?;
         authorization.set_sensitive(true);
 
-        let mut tcp_connector = HttpConnector::new();
+        let hosts =
+            urls.clone().filter_map(|url| Some(url.parse::<Uri>().ok()?.host()?.to_owned()));
+        let mut tcp_connector = HttpConnector::new_with_resolver(Resolver::new(hosts));
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
         tcp_connector.set_connect_timeout(Some(connect_timeout));

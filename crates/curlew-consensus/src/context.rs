@@ -247,7 +247,9 @@ impl Network for NetworkContext {
 impl Resolver for NetworkContext {
     async fn resolve(&self, alias: &str) -> Result<Vec<IpAddr>, Error> {
         let host = self.extension.aliases.get_host(alias).ok_or(Error::ConnectionFailed)?;
-        self.inner.resolve(&host).await
+        // The library rejects the peer's own handshake meanwhile. A slower lookup serves a later dial.
+        let lookup = tokio::time::timeout(2 * curlew_dns::REFRESH_TIMEOUT, host.resolve());
+        lookup.await.or(Err(Error::Timeout))?.or(Err(Error::ConnectionFailed))
     }
 }
 

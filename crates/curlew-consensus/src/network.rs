@@ -261,6 +261,7 @@ fn configure_network<U: Upgrader>(config: &Config, upgrader: U) -> lookup::Confi
         // at most 112 of the 512 handshake slots, and one subnet 384.
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(16))
             .allow_burst(NZU32!(MAX_NODE_COUNT as u32)),
+        max_concurrent_handshakes: NZU32!(curlew_transport::get_handshake_limit() as u32),
         // `Connections` merges the epochs into one set, and a node outside it is disconnected.
         tracked_peer_sets: NZUsize!(1),
         dial_frequency: Duration::from_millis(40),

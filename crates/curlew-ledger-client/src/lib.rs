@@ -35,6 +35,7 @@ pub fn describe_ledger_peer(network: &Network, firm: FirmId) -> Option<Peer<Node
         dial_address: Some(network.get_firm_record(firm)?.ledger_address.clone()),
         max_frame_bytes: MAX_FRAME_BYTES,
         added_delay: std::time::Duration::ZERO,
+        is_transient: false,
     })
 }
 

@@ -118,5 +118,6 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         dial_address,
         max_frame_bytes,
         added_delay,
+        is_transient: matches!(peer.to_identity(), NodeId::Operator(_)),
     })
 }

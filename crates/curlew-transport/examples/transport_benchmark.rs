@@ -58,6 +58,7 @@ async fn run_node(mesh: &Mesh, id: usize) -> NodeResult {
         public_key: mesh.keystores[peer].public_key(),
         dial_address: mesh.addresses[peer].get().filter(|_| peer < id).cloned(),
         added_delay: Duration::ZERO,
+        is_transient: false,
         max_frame_bytes: MAX_FRAME_BYTES,
     };
     endpoint.set_peers(peer_ids.clone().map(create_peer).collect()).unwrap();

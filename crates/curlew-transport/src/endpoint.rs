@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
 use crate::link::{Delivery, Link};
-use crate::listener::{MAX_CONCURRENT_HANDSHAKES, bind_listener, run_listener};
+use crate::listener::{bind_listener, run_listener};
 use crate::supervisor::{Services, supervise_link};
 use crate::tls::Session;
 use crate::{ANY_INSTANCE, Config, Event, Peer, PeerId, SendError};
@@ -88,7 +88,7 @@ impl<P: PeerId> Endpoint<P> {
             let listener_task = listener.map(|listener| {
                 tokio::spawn(run_listener(
                     listener,
-                    MAX_CONCURRENT_HANDSHAKES,
+                    crate::get_handshake_limit(),
                     services.clone(),
                     find_peer,
                 ))

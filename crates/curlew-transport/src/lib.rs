@@ -17,6 +17,8 @@
 
 mod connection;
 mod delay;
+mod descriptors;
+mod dialer;
 mod endpoint;
 mod error;
 mod frame;
@@ -40,6 +42,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 pub use delay::start_delay_proxy;
+pub use descriptors::{get_connection_limit, get_handshake_limit};
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
 pub use tls::PROTOCOL_VERSION;
@@ -88,6 +91,8 @@ pub struct Peer<P> {
     pub max_frame_bytes: usize,
     /// What this node adds to each direction after the handshake, to simulate distance.
     pub added_delay: Duration,
+    /// Whether the peer is a command, whose disconnection is routine and not logged.
+    pub is_transient: bool,
 }
 
 /// What happened on a peer's connection. `Connected` and `Disconnected` alternate for each peer,

@@ -14,8 +14,6 @@ use crate::error::ConnectionError;
 use crate::supervisor::Services;
 use crate::tls::Session;
 
-/// A further connection evicts the oldest handshake, so stalled ones cannot lock peers out.
-pub(crate) const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const BACKLOG: u32 = 4096;
 /// The pause after a failed `accept`, which usually means that file descriptors ran out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -27,6 +25,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener>
     socket.listen(BACKLOG)
 }
 
+/// Beyond `max_handshakes`, a connection evicts the oldest handshake, so stalled ones cannot lock peers out.
 pub(crate) async fn run_listener<F>(
     listener: TcpListener,
     max_handshakes: usize,

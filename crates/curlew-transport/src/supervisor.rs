@@ -13,7 +13,8 @@ use tokio::time::Instant;
 
 use crate::PeerId;
 use crate::connection::run_connection;
-use crate::error::{ConnectionError, run_with_timeout};
+use crate::dialer::Dialer;
+use crate::error::ConnectionError;
 use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
@@ -22,8 +23,6 @@ use crate::tls::{Handshaker, PROTOCOL_VERSION, Session};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Short, because the kernel's own backoff between SYNs delays recovery from a partition.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What all tasks of an endpoint use.
 pub(crate) struct Services {
@@ -66,6 +65,7 @@ pub(crate) async fn supervise_link<P: PeerId>(
     services: Arc<Services>,
 ) {
     let mut backoff = Duration::ZERO;
+    let mut dialer = link.peer.dial_address.as_deref().map(Dialer::new);
     let mut replacement = None;
     loop {
         let mut session = match replacement.take() {
@@ -73,7 +73,9 @@ pub(crate) async fn supervise_link<P: PeerId>(
             None => tokio::select! {
                 Some(session) = accepted_sessions.recv() => session,
                 // Boxed, so that a connected task does not keep the handshake's memory.
-                session = Box::pin(dial_until_connected(&link, &services, &mut backoff)) => session,
+                session = Box::pin(dial_until_connected(&link, &services, &mut dialer, &mut backoff)) => {
+                    session
+                }
             },
         };
         let name = &link.peer.name;
@@ -101,7 +103,9 @@ pub(crate) async fn supervise_link<P: PeerId>(
             Err(error) = run_connection(&link, session, services.ticks) => error,
         };
         link.mark_disconnected();
-        services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));
+        if !link.peer.is_transient {
+            services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));
+        }
         if start.elapsed() > MAX_BACKOFF {
             backoff = MIN_BACKOFF;
         }
@@ -112,23 +116,25 @@ pub(crate) async fn supervise_link<P: PeerId>(
 async fn dial_until_connected<P: PeerId>(
     link: &Link<P>,
     services: &Services,
+    dialer: &mut Option<Dialer>,
     backoff: &mut Duration,
 ) -> Box<Session> {
-    let Some(address) = &link.peer.dial_address else { return pending().await };
+    let (Some(address), Some(dialer)) = (&link.peer.dial_address, dialer) else {
+        return pending().await;
+    };
     let mut last_failure = String::new();
     loop {
         tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
         let attempt = async {
-            let stream =
-                run_with_timeout("connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
-            let socket = services.create_socket(stream)?;
+            let socket = services.create_socket(dialer.connect().await?)?;
             services.handshaker.connect(socket, link.peer.public_key, link.peer.instance).await
         };
         let error = match attempt.await {
             Ok(session) => return Box::new(session),
             Err(error) => error,
         };
+        dialer.record_failure();
         services.metrics.record_handshake_failure(&error);
         let failure = error.to_string();
         // Nodes start in any order, so only a failure that persists is logged, and only once.

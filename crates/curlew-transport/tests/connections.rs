@@ -251,3 +251,17 @@ async fn dialers_of_any_instance_get_those_without_a_connection() {
         assert!(dialers.insert(id, dialer).is_none());
     }
 }
+
+#[test]
+fn host_name_is_dialed_while_the_blocking_threads_are_occupied() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(1).build().unwrap();
+    let (_release, receiver) = std::sync::mpsc::channel::<()>();
+    runtime.spawn_blocking(move || receiver.recv());
+    runtime.block_on(async {
+        let listener = Node::start(create_config(0, vec![create_peer(1, None)])).await;
+        let address = format!("localhost:{}", listener.endpoint.local_address().unwrap().port());
+        let mut dialer = Node::start(create_config(1, vec![create_peer(0, Some(address))])).await;
+        assert_eq!(dialer.receive_event().await, Event::Connected(0));
+    });
+}

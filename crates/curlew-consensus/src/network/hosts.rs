@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use commonware_p2p::{Address, Ingress};
 use commonware_utils::Hostname;
+use curlew_dns::Host;
 use parking_lot::Mutex;
 
 const ALIAS_PREFIX: &str = "host-";
 
 /// Every host name that a peer has had, by the number in its alias.
 #[derive(Clone, Default)]
-pub struct HostAliases(Arc<Mutex<Vec<String>>>);
+pub struct HostAliases(Arc<Mutex<Vec<Host>>>);
 
 impl HostAliases {
     /// Converts `host:port` to the library's type.
@@ -32,15 +33,15 @@ impl HostAliases {
         Ok(Address::Asymmetric { ingress, egress: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)) })
     }
 
-    /// Returns the host name that `alias` stands for.
-    pub fn get_host(&self, alias: &str) -> Option<String> {
+    /// Returns the host that `alias` stands for.
+    pub fn get_host(&self, alias: &str) -> Option<Host> {
         self.0.lock().get(alias.strip_prefix(ALIAS_PREFIX)?.parse::<usize>().ok()?).cloned()
     }
 
     fn create_alias(&self, host: &str) -> Hostname {
         let mut hosts = self.0.lock();
-        let index = hosts.iter().position(|known| known == host).unwrap_or_else(|| {
-            hosts.push(host.to_owned());
+        let index = hosts.iter().position(|known| known.get_name() == host).unwrap_or_else(|| {
+            hosts.push(Host::new(host));
             hosts.len() - 1
         });
         Hostname::new(format!("{ALIAS_PREFIX}{index}")).expect("an alias follows RFC 1123")
@@ -59,7 +60,7 @@ mod tests {
             let Ingress::Dns { host, port: 7101 } = address.ingress() else {
                 panic!("{address:?}")
             };
-            assert_eq!(aliases.get_host(host.as_str()).unwrap(), expected);
+            assert_eq!(aliases.get_host(host.as_str()).unwrap().get_name(), expected);
         }
         assert_eq!(aliases.0.lock().len(), 3);
     }

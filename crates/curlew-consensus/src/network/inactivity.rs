@@ -63,7 +63,12 @@ impl<L: Listener> Listener for WithTimeout<L> {
     type Stream = WithTimeout<L::Stream>;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
-        let (address, sink, stream) = self.0.accept().await?;
+        let result = self.0.accept().await;
+        if result.is_err() {
+            // The library calls again at once, which spins while no file descriptor is free.
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
+        let (address, sink, stream) = result?;
         Ok((address, WithTimeout(sink), WithTimeout(stream)))
     }
 

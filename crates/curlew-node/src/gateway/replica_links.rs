@@ -43,6 +43,7 @@ pub(super) async fn start_replica_endpoint(
             dial_address: (index < config.index).then(|| address.clone()),
             max_frame_bytes: MAX_FRAME_BYTES,
             added_delay: Duration::ZERO,
+            is_transient: false,
         }
     });
     let registry = registry.sub_registry_with_prefix("replica");

@@ -33,6 +33,7 @@ pub fn create_peer(id: u8, dial_address: Option<String>) -> Peer<u8> {
         dial_address,
         max_frame_bytes: 16 << 20,
         added_delay: Duration::ZERO,
+        is_transient: false,
     }
 }
 

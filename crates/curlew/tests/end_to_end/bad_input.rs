@@ -104,6 +104,7 @@ async fn dial_ledger(genesis: &Genesis, keystore: SoftwareKeystore) -> (Endpoint
             public_key: firm.ledger_key,
             dial_address: Some(firm.ledger_address.clone()),
             added_delay: Duration::ZERO,
+            is_transient: false,
             max_frame_bytes: MAX_FRAME_BYTES,
         }],
     };

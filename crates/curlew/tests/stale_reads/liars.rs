@@ -36,6 +36,7 @@ pub fn replace_stale_nodes(test: &mut TestNetwork) {
                     dial_address: None,
                     max_frame_bytes: MAX_FRAME_BYTES,
                     added_delay: Default::default(),
+                    is_transient: false,
                 }],
             };
             let (endpoint, mut events) =
