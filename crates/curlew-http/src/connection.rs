@@ -20,12 +20,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::SetOnce;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
+use crate::credentials::SharedCredentials;
 use crate::query::reject_unexpected_query;
 use crate::quota::Quota;
 use crate::wire::MeteredSocket;
-use crate::{HttpMetrics, Limits, ServerError};
+use crate::{ApiConfig, HttpMetrics, Limits, ServerError};
 
 const LISTEN_BACKLOG: u32 = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -57,12 +57,18 @@ pub struct Server {
     /// The requests that [`Self::drain`] waits for.
     pub(crate) requests: Option<Quota>,
     drain_signal: DrainSignal,
+    credentials: Option<SharedCredentials>,
 }
 
 impl Server {
     /// Returns the address that the server listens on.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Gives new connections the certificate of `config`, and new requests its tokens. An error changes neither.
+    pub fn reload_credentials(&self, config: &ApiConfig) -> Result<(), ServerError> {
+        self.credentials.iter().try_for_each(|credentials| credentials.reload(config))
     }
 
     /// Closes the listener, ends the verdict streams, asks clients to send no further request, and
@@ -123,7 +129,7 @@ pub(crate) struct ConnectionPosition {
 pub(crate) struct Endpoint {
     pub router: Router,
     /// `None` serves plain HTTP.
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<SharedCredentials>,
     pub limits: Limits,
     pub metrics: HttpMetrics,
     pub drain_signal: DrainSignal,
@@ -140,6 +146,7 @@ impl Endpoint {
         Ok(Server {
             local_address,
             requests: None,
+            credentials: self.tls.clone(),
             drain_signal: self.drain_signal.clone(),
             task: tokio::spawn(Arc::new(self).accept_connections(listener)),
             companion: None,
@@ -177,8 +184,8 @@ impl Endpoint {
         let socket = MeteredSocket::new(socket, self.metrics.clone());
         let earliest = read_request_time((self.get_position)());
         let position = Arc::new(ConnectionPosition { earliest, close_signal: SetOnce::new() });
-        let Some(acceptor) = &self.tls else { return self.serve_requests(socket, position).await };
-        match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
+        let Some(tls) = &self.tls else { return self.serve_requests(socket, position).await };
+        match timeout(HANDSHAKE_TIMEOUT, tls.get_current().acceptor.accept(socket)).await {
             Ok(Ok(stream)) => self.serve_requests(stream, position).await,
             _ => drop(self.metrics.handshake_failures.inc()),
         }

@@ -1,10 +1,53 @@
-//! Bearer tokens (RFC 6750).
+//! Bearer tokens (RFC 6750), and the credentials of a running server.
+
+use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use curlew_crypto::Digest;
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+use crate::viewer_token::ViewerKey;
+use crate::{ApiConfig, ServerError, tls};
+
+/// What the API proves itself with, and the tokens that it accepts.
+pub(crate) struct Credentials {
+    pub acceptor: TlsAcceptor,
+    pub token_digests: Vec<Digest>,
+    pub viewer_key: ViewerKey,
+}
+
+/// The credentials that new connections and requests get.
+#[derive(Clone)]
+pub(crate) struct SharedCredentials(watch::Sender<Arc<Credentials>>);
+
+impl SharedCredentials {
+    pub fn load(config: &ApiConfig) -> Result<Self, ServerError> {
+        Ok(Self(watch::Sender::new(Arc::new(Credentials {
+            acceptor: tls::load_acceptor(&config.certificate_file, &config.key_file)?,
+            token_digests: config.token_digests.clone(),
+            viewer_key: ViewerKey::new(&config.viewer_secret),
+        }))))
+    }
+
+    pub fn reload(&self, config: &ApiConfig) -> Result<(), ServerError> {
+        self.0.send_replace(Self::load(config)?.get_current());
+        Ok(())
+    }
+
+    pub fn get_current(&self) -> Arc<Credentials> {
+        self.0.borrow().clone()
+    }
+}
+
+impl std::fmt::Debug for SharedCredentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("SharedCredentials").finish_non_exhaustive()
+    }
+}
 
 /// Returns a new bearer token with 256 random bits.
 pub fn generate_token() -> String {

@@ -11,13 +11,13 @@ use curlew_api::ProblemKind;
 
 use crate::body::BodyReader;
 use crate::connection::{ConnectionTrust, DrainSignal, Endpoint};
-use crate::credentials::{get_bearer_token, is_known_token};
+use crate::credentials::{SharedCredentials, get_bearer_token, is_known_token};
 use crate::error::ApiError;
 use crate::quota::{Quota, attach_permit};
-use crate::viewer_token::{ViewerKey, get_unix_seconds};
+use crate::viewer_token::get_unix_seconds;
 use crate::{
     ApiConfig, BackendError, GatewayBackend, HttpMetrics, Server, ServerError, monitoring, openapi,
-    routes, tls, web_page,
+    routes, web_page,
 };
 
 /// Starts the gateway API and its web page, and returns once they listen.
@@ -32,9 +32,9 @@ pub async fn serve<B: GatewayBackend>(
 ) -> Result<Server, ServerError> {
     let ApiConfig { listen_address, web_listen_address, limits, member, .. } = config;
     config.get_directory().get_name(member).ok_or(ServerError::UnknownMember(member.0))?;
-    let tls = Some(tls::load_acceptor(&config.certificate_file, &config.key_file)?);
+    let credentials = SharedCredentials::load(&config)?;
     let gateway = Arc::new(Gateway {
-        viewer_key: ViewerKey::new(&config.viewer_secret),
+        credentials: credentials.clone(),
         web_address: OnceLock::new(),
         drain_signal: DrainSignal::default(),
         config,
@@ -67,7 +67,8 @@ pub async fn serve<B: GatewayBackend>(
     let (router, drain_signal) = (web_page::add_fallbacks(router), gateway.drain_signal.clone());
     let backend = gateway.backend.clone();
     let get_position = Box::new(move || backend.get_next_position());
-    let endpoint = Endpoint { router, tls, limits, metrics, drain_signal, get_position };
+    let endpoint =
+        Endpoint { router, tls: Some(credentials), limits, metrics, drain_signal, get_position };
     let mut server = endpoint.start_server(listen_address)?;
     (server.companion, server.requests) = (companion, Some(gateway.requests.clone()));
     Ok(server)
@@ -87,7 +88,7 @@ pub(crate) struct Gateway<B> {
     pub backend: Arc<B>,
     pub body_reader: BodyReader,
     pub verdict_streams: Quota,
-    pub viewer_key: ViewerKey,
+    pub credentials: SharedCredentials,
     /// The bound address of [`ApiConfig::web_listen_address`].
     pub web_address: OnceLock<SocketAddr>,
     pub drain_signal: DrainSignal,
@@ -113,9 +114,10 @@ async fn admit_request<B: GatewayBackend>(
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_valid = |token| {
-        (token_kind != TokenKind::Viewer && is_known_token(token, &gateway.config.token_digests))
+        let credentials = gateway.credentials.get_current();
+        (token_kind != TokenKind::Viewer && is_known_token(token, &credentials.token_digests))
             || (token_kind != TokenKind::Api
-                && gateway.viewer_key.verify_token(token, get_unix_seconds()))
+                && credentials.viewer_key.verify_token(token, get_unix_seconds()))
     };
     if !get_bearer_token(request.headers()).is_some_and(is_valid) {
         let detail = "expected `Authorization: Bearer TOKEN` with a token of this gateway";

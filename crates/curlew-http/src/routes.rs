@@ -33,6 +33,10 @@ type GatewayState<B> = State<Arc<Gateway<B>>>;
 pub(crate) type QueryResult<T> = Result<Query<T>, QueryRejection>;
 
 /// The endpoints that the web page reads, which a viewer token opens too.
+/// The second header makes nginx pass each line on at once.
+const STREAM_HEADERS: [(&str, &str); 2] =
+    [("content-type", curlew_api::NDJSON), ("x-accel-buffering", "no")];
+
 pub(crate) fn build_viewer_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
     Router::new()
         .route("/v1/overview", get(overview::get_overview))

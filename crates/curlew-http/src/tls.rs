@@ -17,7 +17,9 @@ pub fn generate_tls_identity(
 ) -> Result<(String, String), ServerError> {
     let host_names: Vec<_> = host_names.into_iter().map(|name| name.as_ref().to_owned()).collect();
     let mut parameters = CertificateParams::new(host_names)?;
-    parameters.distinguished_name.push(DnType::CommonName, "Curlew gateway");
+    // OpenSSL tries only the first trusted certificate with a subject, and a rotation needs two.
+    let subject = format!("Curlew gateway {:016x}", rand::random::<u64>());
+    parameters.distinguished_name.push(DnType::CommonName, subject);
     parameters.is_ca = IsCa::ExplicitNoCa;
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     let key = KeyPair::generate()?;

@@ -4,7 +4,10 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use curlew_node::config::ConfigFile;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -16,10 +19,15 @@ const DEFAULT_LOG_FILTER: &str = "warn,curlew=info";
 /// Runs the node of `config_file` until SIGTERM or SIGINT.
 pub fn run_node(role: Role, config_file: &Path) -> anyhow::Result<()> {
     initialize_logging(DEFAULT_LOG_FILTER);
+    // Log rotation and certificate renewal send SIGHUP. The handler outlives the runtime.
+    let ignore_hangups = async { signal(SignalKind::hangup()).map(drop) };
+    Builder::new_current_thread().enable_io().build()?.block_on(ignore_hangups)?;
+    // Memory holds keys and shares, and a core limit does not apply to a `core_pattern` that is a pipe.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     match role {
         Role::Ledger => curlew_node::run_ledger(ConfigFile::load(config_file)?),
         Role::Auditor => curlew_node::run_auditor(ConfigFile::load(config_file)?),
-        Role::Gateway => curlew_node::run_gateway(ConfigFile::load(config_file)?),
+        Role::Gateway => curlew_node::run_gateway(config_file),
     }
 }
 
@@ -30,12 +38,18 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: hard_limit, maximum: hard_limit });
 }
 
-/// Logs to stderr what `CURLEW_LOG`, or else `default_filter`, selects.
+/// Logs to stderr what `CURLEW_LOG`, or else `default_filter`, selects. `CURLEW_LOG_FORMAT=json` gives
+/// one JSON object a line.
 pub fn initialize_logging(default_filter: &str) {
     let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| default_filter.into());
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // The subscriber would report a failed write with `eprintln!`.
-    builder.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
+    let builder = builder.log_internal_errors(false);
+    if std::env::var_os("CURLEW_LOG_FORMAT").is_some_and(|it| it.eq_ignore_ascii_case("json")) {
+        builder.json().flatten_event(true).init();
+    } else {
+        builder.with_ansi(io::stderr().is_terminal()).init();
+    }
 }
 
 /// Completes at SIGINT, SIGTERM or SIGHUP, for a command that must stop what it has started.

@@ -49,7 +49,7 @@ pub(crate) async fn create_viewer_token<B: GatewayBackend>(
     }
     let expiry_unix_seconds = get_unix_seconds() + valid_seconds;
     Ok(Json(ViewerToken {
-        token: gateway.viewer_key.issue_token(expiry_unix_seconds),
+        token: gateway.credentials.get_current().viewer_key.issue_token(expiry_unix_seconds),
         expiry_unix_seconds,
         loopback_address: gateway.web_address.get().map(ToString::to_string),
     }))

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
-use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::header::ACCEPT;
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
     ItemOutcome, LatestReaudits, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentLookup,
@@ -84,8 +84,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let Some(payment_ids) = payment_ids else {
         let stream = progress.wait_for_stream().await;
         let view = create_view(stream.get_states());
-        let content_type = [(CONTENT_TYPE, NDJSON)];
-        return Ok((headers, view, content_type, Body::new(stream)).into_response());
+        return Ok((headers, view, super::STREAM_HEADERS, Body::new(stream)).into_response());
     };
     let states = progress.wait_for_states().await;
     let headers = (headers, create_view(&states));

@@ -4,11 +4,10 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    ListingFilter, MAX_PAGE_LENGTH, NDJSON, Problem, ProblemKind, Transaction, VerdictEvent,
-    VerdictPage, VerdictQuery, VerdictStreamQuery,
+    ListingFilter, MAX_PAGE_LENGTH, Problem, ProblemKind, Transaction, VerdictEvent, VerdictPage,
+    VerdictQuery, VerdictStreamQuery,
 };
 use curlew_rules::{MemberDirectory, MemberId};
 use futures::{StreamExt, TryStreamExt};
@@ -88,7 +87,7 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     let batches = (Follower::new(gateway, view.clone(), query.from, filter).into_stream())
         .take_until(async move { *drain_signal.wait().await });
     let chunks = batches.map_ok(|events| encode_lines(events.into_iter()));
-    let response = (view, [(CONTENT_TYPE, NDJSON)], Body::from_stream(chunks)).into_response();
+    let response = (view, super::STREAM_HEADERS, Body::from_stream(chunks)).into_response();
     Ok(attach_permit(response, permit))
 }
 

@@ -128,3 +128,42 @@ async fn http1_client_finishes_its_upload_and_reads_an_early_error() {
     socket.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 405"), "{response}");
 }
+
+#[tokio::test]
+async fn streams_turn_the_buffering_of_a_proxy_off() {
+    let fixture = Fixture::start().await;
+    let body = serde_json::to_vec(&build_payments(1)).unwrap();
+    let request =
+        fixture.build_post("/v1/payments?wait=none", body).header("accept", curlew_api::NDJSON);
+    for response in [request.send().await.unwrap(), fixture.send_get("/v1/verdicts/stream").await] {
+        assert_eq!(response.headers()["x-accel-buffering"], "no");
+    }
+}
+
+#[test]
+fn generated_certificates_differ_in_their_subject() {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let mut roots = rustls::RootCertStore::empty();
+    for _ in 0..2 {
+        let (certificate, _) = curlew_http::generate_tls_identity(["localhost"]).unwrap();
+        roots.add(CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()).unwrap();
+    }
+    assert_ne!(roots.roots[0].subject, roots.roots[1].subject);
+}
+
+#[tokio::test]
+async fn client_names_the_remedy_for_a_certificate_of_a_ca() {
+    let mut fixture = Fixture::start().await;
+    let mut parameters = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let config = &fixture.config;
+    std::fs::write(&config.certificate_file, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    std::fs::write(&config.key_file, key.serialize_pem()).unwrap();
+    fixture.stop_server().await;
+    fixture.restart_server().await;
+    let error = Client::new(&fixture.client_config).unwrap().get_metrics().await.unwrap_err();
+    assert!(error.to_string().contains("CA:FALSE"), "{error}");
+}

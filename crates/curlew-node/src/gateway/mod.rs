@@ -4,6 +4,7 @@ mod advice_creation;
 mod advice_log;
 mod advice_writer;
 mod advices;
+mod api_settings;
 mod backend;
 mod backfill;
 mod background_cache;
@@ -29,12 +30,13 @@ mod totals;
 mod waiters;
 
 use std::io;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::{Gateway, MemberKeys};
-use curlew_http::{ApiConfig, HttpMetrics, Limits, Server};
+use curlew_http::{HttpMetrics, Server};
 use curlew_messages::NodeId;
 use curlew_relay::Router;
 use curlew_rules::MemberId;
@@ -46,6 +48,7 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 pub use self::advice_log::AcceptedAdvice;
+use self::api_settings::ApiSettings;
 use self::backend::Backend;
 use self::driver::{Driver, DriverHandle};
 use self::keys::open_member_keys;
@@ -54,7 +57,7 @@ use self::replica_links::start_replica_endpoint;
 pub use self::storage::restore_advices;
 use self::storage::{Storage, run_with_storage};
 use crate::behaviour::Hooks;
-use crate::config::GatewayConfig;
+use crate::config::{ConfigFile, GatewayConfig};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::Monitor;
@@ -67,8 +70,10 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Runs a gateway.
-pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
+/// Runs a gateway. SIGHUP makes it read its API's certificate and tokens from `config_file` again.
+pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
+    let config = GatewayConfig::load(config_file)?;
+    let api_settings = ApiSettings::new(config_file, &config);
     let Some((identity, member)) = load_identity(&config)? else { return Ok(()) };
     let keys = open_member_keys(&identity, member, &config)?;
     identity.claim_data_directory(&config.node.data_directory)?;
@@ -77,7 +82,7 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     run_with_storage(&config, &identity, member, |storage| {
         let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
         let serve = serve_gateway(
-            config.clone(),
+            &api_settings,
             identity.reload_roster(&config.node)?,
             member,
             keys.clone(),
@@ -111,7 +116,7 @@ fn build_runtime(thread_count: usize) -> io::Result<(Runtime, Option<PollInterva
 }
 
 async fn serve_gateway(
-    config: GatewayConfig,
+    api_settings: &ApiSettings,
     identity: Identity,
     member: MemberId,
     keys: MemberKeys,
@@ -123,6 +128,7 @@ async fn serve_gateway(
     if let Some(result) = (&mut shutdown).now_or_never() {
         return result;
     }
+    let config = api_settings.get_config();
     let Storage { index, nonce, .. } = storage.clone();
     let network = identity.network.clone();
     let replicas = config.to_replica_config()?;
@@ -155,9 +161,8 @@ async fn serve_gateway(
         handle.clone(),
         advice_lock.clone(),
     );
-    // Rotating an API token revokes the viewer tokens that it may have created.
-    let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
-    let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
+    let api_config = api_settings.build_api_config(&identity, member, directory);
+    let keystore = identity.keystore.clone();
     let node_index = usize::from(member.0) + usize::from(replicas.own.0);
     let backend = Backend {
         ledger: driver.ledger.clone(),
@@ -180,22 +185,18 @@ async fn serve_gateway(
     if let Some(events) = replica_events {
         tokio::spawn(replica_links::receive_events(backend.clone(), events));
     }
-    let api_config = ApiConfig {
-        listen_address: config.api_listen_address,
-        certificate_file: config.tls_certificate_file,
-        key_file: config.tls_key_file,
-        token_digests: config.token_digests,
-        viewer_secret,
-        web_listen_address: config.web_listen_address,
-        member,
-        directory,
-        limits: Limits::default(),
-    };
-    let server =
-        curlew_http::serve(api_config, Arc::new(backend), http_metrics, monitor.get_encoder())
-            .await?;
+    let server = curlew_http::serve(
+        api_config.clone(),
+        Arc::new(backend),
+        http_metrics,
+        monitor.get_encoder(),
+    )
+    .await?;
     let drain = async {
-        shutdown.await?;
+        tokio::select! {
+            result = shutdown => result?,
+            result = api_settings.reload_at_hangups(&server, api_config, &*keystore) => result?,
+        }
         let finish = async {
             let is_drained = drain_gateway(server, &handle).await;
             // The mark of a request that got 503 must be revoked, and no further one written.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -71,8 +71,8 @@ impl Endpoint {
 /// The local IP addresses that nodes bind.
 #[derive(Clone, Copy, Debug)]
 pub struct Interfaces {
-    /// For the ports that use TLS.
-    pub listen_ip: IpAddr,
+    /// For the ports that use TLS. `None` is every address of the family of the node's public one.
+    pub listen_ip: Option<IpAddr>,
     /// For the monitoring port, which has no authentication.
     pub monitoring_ip: IpAddr,
 }
@@ -86,7 +86,9 @@ impl Interfaces {
     ) -> anyhow::Result<[Endpoint; COUNT]> {
         let create_endpoint = |offset: usize| {
             let public_address = first_address.add_port_offset(offset.try_into()?)?;
-            let ip = if offset + 1 == COUNT { self.monitoring_ip } else { self.listen_ip };
+            let is_monitoring = offset + 1 == COUNT;
+            let ip =
+                if is_monitoring { self.monitoring_ip } else { self.get_listen_ip(first_address) };
             Ok(Endpoint { listen_address: (ip, public_address.port).into(), public_address })
         };
         let endpoints = (0..COUNT).map(create_endpoint).collect::<anyhow::Result<Vec<_>>>()?;
@@ -100,8 +102,15 @@ impl Interfaces {
     ) -> anyhow::Result<[Endpoint; 3]> {
         let [api, monitoring] = self.create_endpoints(first_address)?;
         let public_address = first_address.add_port_offset(2)?;
-        let listen_address = (self.listen_ip, public_address.port).into();
+        let listen_address = (self.get_listen_ip(first_address), public_address.port).into();
         Ok([api, monitoring, Endpoint { listen_address, public_address }])
+    }
+
+    fn get_listen_ip(self, address: &PublicAddress) -> IpAddr {
+        self.listen_ip.unwrap_or(match address.get_host_name().parse::<Ipv6Addr>() {
+            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        })
     }
 }
 
@@ -137,11 +146,18 @@ mod tests {
 
     #[test]
     fn only_the_last_port_binds_the_monitoring_interface() {
-        let interfaces =
-            Interfaces { listen_ip: [0; 4].into(), monitoring_ip: [127, 0, 0, 1].into() };
+        let interfaces = Interfaces { listen_ip: None, monitoring_ip: [127, 0, 0, 1].into() };
         let endpoints = interfaces.create_endpoints::<3>(&"host:65533".parse().unwrap()).unwrap();
         let actual = endpoints.map(|endpoint| endpoint.listen_address.to_string());
         assert_eq!(actual, ["0.0.0.0:65533", "0.0.0.0:65534", "127.0.0.1:65535"]);
         assert!(interfaces.create_endpoints::<3>(&"host:65534".parse().unwrap()).is_err());
+    }
+
+    #[test]
+    fn ipv6_address_gets_ipv6_listeners() {
+        let interfaces = Interfaces { listen_ip: None, monitoring_ip: [127, 0, 0, 1].into() };
+        let endpoints = interfaces.create_gateway_endpoints(&"[2001:db8::1]:8400".parse().unwrap());
+        let actual = endpoints.unwrap().map(|endpoint| endpoint.listen_address.to_string());
+        assert_eq!(actual, ["[::]:8400", "127.0.0.1:8401", "[::]:8402"]);
     }
 }

@@ -1,6 +1,6 @@
 //! Arguments that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -114,7 +114,7 @@ impl OperatorArguments {
     pub async fn connect_reader(&self) -> anyhow::Result<LedgerReader> {
         let config = match &self.cluster {
             Some(path) => LocalCluster::open(path)?.load_operators()?.swap_remove(0),
-            None => OperatorConfig::load(&self.config[0])?,
+            None => load_operator_config(&self.config[0])?,
         };
         LedgerReader::connect(config, self.timeout).await
     }
@@ -142,8 +142,18 @@ impl OperatorArguments {
     }
 
     fn load_configs(&self) -> anyhow::Result<Vec<OperatorConfig>> {
-        self.config.iter().map(|file| OperatorConfig::load(file)).collect()
+        self.config.iter().map(|file| load_operator_config(file)).collect()
     }
+}
+
+fn load_operator_config(file: &Path) -> anyhow::Result<OperatorConfig> {
+    ensure!(
+        curlew_client::ClientConfig::load(file).is_err(),
+        "{} is a member's client configuration, expected a firm's operator configuration: \
+         this command talks to the ledger nodes",
+        file.display()
+    );
+    OperatorConfig::load(file)
 }
 
 /// A payments file.

@@ -16,7 +16,7 @@ use serde_json::json;
 use super::read_document;
 use super::schedule::ScheduleOptions;
 use crate::cluster::Layout;
-use crate::deployment::files::{create_key_file, write_json};
+use crate::deployment::files::{create_key_file, write_file, write_json, write_secret_file};
 use crate::deployment::{
     FirmPlan, Interfaces, MemberPlan, PublicAddress, PublicPart, assemble_genesis,
     ensure_disjoint_ports, provision_auditor, provision_firm, provision_member,
@@ -56,6 +56,15 @@ pub enum InitCommand {
         #[arg(long, value_name = "HOST:PORT")]
         address: PublicAddress,
     },
+    /// Create a self-signed certificate for a gateway's API, as tls.crt and tls.key
+    Certificate {
+        /// The directory for the two files
+        #[arg(long, value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// A host name or IP address at which clients reach the gateway. Repeat it for each
+        #[arg(long = "tls-name", value_name = "HOST", required = true)]
+        tls_names: Vec<String>,
+    },
     /// Create a key file for a rotation, and print its public key
     Key {
         /// The new file
@@ -77,9 +86,9 @@ pub struct PartyArguments {
     /// The parent of the nodes' data directories on their machines [default: data beside each configuration]
     #[arg(long, value_name = "DIRECTORY")]
     data_root: Option<PathBuf>,
-    /// The local address that the nodes listen on
-    #[arg(long, value_name = "IP", default_value = "0.0.0.0")]
-    listen_ip: IpAddr,
+    /// The local address that the nodes listen on [default: 0.0.0.0, or :: for a node with an IPv6 address]
+    #[arg(long, value_name = "IP")]
+    listen_ip: Option<IpAddr>,
     /// The local address of the monitoring ports, which have no authentication
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     monitoring_ip: IpAddr,
@@ -154,6 +163,15 @@ pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow:
             let mut part = provision_auditor(node, &endpoints, &data_root)?;
             part.firm = Some(identity.name);
             publish_part(&part_file, &part, output)
+        }
+        InitCommand::Certificate { directory, tls_names } => {
+            let files = ["tls.crt", "tls.key"].map(|name| directory.join(name));
+            ensure_absent(&files)?;
+            let (certificate, key) = curlew_http::generate_tls_identity(tls_names)?;
+            write_secret_file(&files[1], &key)?;
+            write_file(&files[0], &certificate)?;
+            print_notice!("Add {} to each client's ca_certificate_file.", files[0].display());
+            Ok(())
         }
         InitCommand::Key { file, ledger } => {
             let keystore = create_key_file(&file)?;

@@ -24,6 +24,7 @@ mod ledger_time;
 mod members;
 mod membership;
 mod monitoring;
+mod node_process;
 mod offline;
 mod omissions;
 mod operator_reads;
