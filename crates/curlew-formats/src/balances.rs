@@ -1,16 +1,20 @@
 //! Balance files: tables and camt.053 statements.
 
+mod business_days;
 mod camt053;
 mod combination;
 mod csv_reader;
+mod dates;
+mod entries;
 mod pages;
-mod period;
 mod signs;
+mod statement;
 
 use std::io::Read;
 
 pub use csv_reader::BALANCE_COLUMNS;
 use curlew_rules::{Currency, SettlementDate, StatementRecord};
+pub use dates::DateRange;
 pub use signs::PossibleSign;
 
 use crate::source::Source;
@@ -19,14 +23,16 @@ use crate::{InputError, MemberCodes};
 /// The most statements in one file.
 const MAX_ROW_COUNT: usize = 1_000_000;
 
-/// How the member of a camt.053 statement is found. Without either option, its name is the BIC of
-/// the account's owner or of the recipient, or else the account's identifier.
+/// What the reader needs besides the file. Without `member_codes` and `member`, the member of a camt.053
+/// statement is the BIC of the account's owner or of the recipient, or else the account's identifier.
 #[derive(Clone, Debug, Default)]
 pub struct BalanceOptions {
     /// Maps the account, its owner or the recipient of the message to a member.
     pub member_codes: Option<MemberCodes>,
     /// The member of every statement, if there are no `member_codes`.
     pub member: Option<String>,
+    /// The business days of the file, which a camt.053 statement needs if its own day is not certain.
+    pub days: Option<DateRange>,
 }
 
 /// The content of a balance file. Each record comes with the line on which it starts.
@@ -41,7 +47,7 @@ pub struct BalanceFile {
     /// owes such a statement only if the network has payments on that day.
     pub idle_statements: Vec<(u64, StatementRecord)>,
     /// The `statements` that may also cover an earlier day, each with that day: their opening balance
-    /// has its date, and their entries are incomplete.
+    /// is not later, and their entries do not rule it out. A caller must check them against other data.
     pub ambiguous_statements: Vec<((u64, StatementRecord), SettlementDate)>,
     /// The titles of the columns that are not read. One may hold a sign in an unknown notation.
     pub ignored_columns: Vec<String>,
@@ -61,7 +67,7 @@ pub struct BalanceFile {
 
 #[derive(Clone)]
 struct BalanceRow {
-    /// The index in the file, which [`read_balances`] sets. One line may have several statements.
+    /// The index in the file. One line may have several statements.
     index: usize,
     line: u64,
     member: String,
@@ -87,8 +93,6 @@ struct IdleDays {
     first_date: SettlementDate,
     /// Whether the statement covers several days, and not only follows an earlier balance.
     is_within_period: bool,
-    /// If a later page of the statement has a row of this date, `first_date` may not be covered.
-    conflicting_date: Option<SettlementDate>,
 }
 
 /// Whether the text of `reader` starts like a balance file rather than a payments file.
@@ -106,18 +110,29 @@ pub fn read_balances(
 ) -> Result<BalanceFile, InputError> {
     let source = Source::new(reader)?;
     let (mut rows, mut warnings) = (Vec::new(), Vec::new());
-    let add_row = |row: BalanceRow| {
+    let is_camt053 = source.is_xml();
+    let mut add_row = |row: BalanceRow| {
         if rows.len() == MAX_ROW_COUNT {
             return Err(build_row_count_error(row.line));
         }
-        rows.push(BalanceRow { index: rows.len(), ..row });
+        rows.push(BalanceRow { index: if is_camt053 { row.index } else { rows.len() }, ..row });
         Ok(())
     };
-    let is_camt053 = source.is_xml();
     let mut columns = Vec::new();
-    match is_camt053 {
-        true => camt053::read_rows(source, options, &mut warnings, add_row)?,
-        false => columns = csv_reader::read_rows(source, add_row)?,
+    if is_camt053 {
+        let pages = camt053::read_pages(source, options, &mut warnings)?;
+        for statements in statement::join_pages(&pages)? {
+            business_days::assign_days(&statements, options.days, &mut warnings, &mut add_row)?;
+        }
+        rows.sort_by_key(|row| row.index);
+    } else {
+        columns = csv_reader::read_rows(source, add_row)?;
+    }
+    if let Some(days) = options.days
+        && let Some(row) = rows.iter().find(|row| !days.contains(row.date))
+    {
+        let cause = format!("is {}, which contradicts --date {days}", row.date);
+        return Err(InputError::new(cause).with_line(row.line).with_field("settlement_date"));
     }
     let ignored_columns = Vec::from_iter(columns.iter().map(|column| column.title.clone()));
     let has_negative_balance = rows.iter().any(|row| row.balances.iter().any(|&it| it < 0));
@@ -132,9 +147,11 @@ pub fn read_balances(
         return Err(InputError::new("the file has no balances"));
     }
     let mut statements = combination::combine_rows(&rows, &mut warnings)?;
-    let [business_days, other_days] = combination::list_idle_days(&statements)?;
+    let [business_days, mut other_days] = combination::list_idle_days(&statements)?;
+    other_days.retain(|row| options.days.is_none_or(|days| days.contains(row.date)));
     let ambiguous_statements = statements
         .iter()
+        .filter(|_| options.days.is_none())
         .filter_map(|it| it.ambiguous_date.map(|date| (it.to_record(), date)))
         .collect();
     rows.extend_from_slice(&business_days);
@@ -161,16 +178,12 @@ fn build_row_count_error(line: u64) -> InputError {
     InputError::new(format!("the file has more than {MAX_ROW_COUNT} statements")).with_line(line)
 }
 
-impl BalanceRow {
-    /// Whether this day ends a page, and the later day `next` starts the following page.
-    fn has_page_break_before(&self, next: &Self) -> bool {
-        self.is_intermediate[1]
-            && next.is_intermediate[0]
-            && self.date < next.date
-            && (&self.account, self.currency, self.balances[1])
-                == (&next.account, next.currency, next.balances[0])
-    }
+fn build_missing_page_error(line: u64) -> InputError {
+    InputError::new("the statement has several pages, and the file lacks the first or the last")
+        .with_line(line)
+}
 
+impl BalanceRow {
     fn to_record(&self) -> (u64, StatementRecord) {
         (self.line, StatementRecord::new(&self.member, self.currency, self.date, self.balances))
     }

@@ -264,7 +264,7 @@ fn member_of_a_statement_comes_from_the_options() {
     let codes = write_file("member,identifier\nm07,account-1\nm08,AAAADEFF\n");
     let member_codes = Some(read_member_codes(codes.path()).unwrap());
     for (member_codes, expected) in [(member_codes, "m07"), (None, "m01")] {
-        let options = BalanceOptions { member_codes, member: Some("m01".into()) };
+        let options = BalanceOptions { member_codes, member: Some("m01".into()), days: None };
         assert_eq!(
             read_balances(CAMT053.as_bytes(), &options).unwrap().statements[0].1.member,
             expected

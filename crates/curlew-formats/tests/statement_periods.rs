@@ -5,6 +5,8 @@ mod common;
 use common::assert_error;
 use curlew_formats::{BalanceFile, BalanceOptions, InputError, read_balances};
 
+const NOT_CERTAIN: &str = "Stmt: the statement's day is not certain";
+
 /// Days are those of March 2027, which starts on a Monday.
 fn format_balance(code: &str, day: u8, amount: u32) -> String {
     format!(
@@ -34,10 +36,29 @@ fn format_statement(period: &str, code: &str, opening_day: u8, entries: &[(u8, u
 }
 
 fn read_statements(statements: &[String]) -> Result<BalanceFile, InputError> {
+    read_with_days(statements, "")
+}
+
+/// `days` is empty, a day, or the first and the last day.
+fn read_with_days(statements: &[String], days: &str) -> Result<BalanceFile, InputError> {
+    let days = format!("2027-03-{}", days.replace("..", "..2027-03-")).parse().ok();
     let account = "<Acct><Id><Othr><Id>m01</Id></Othr></Id></Acct>";
     let body = String::from_iter(statements.iter().map(|it| format!("<Stmt>{account}{it}</Stmt>")));
     let text = format!("<Document><BkToCstmrStmt>{body}</BkToCstmrStmt></Document>");
-    read_balances(text.as_bytes(), &BalanceOptions::default())
+    read_balances(text.as_bytes(), &BalanceOptions { days, ..BalanceOptions::default() })
+}
+
+/// Asserts that `statements` give the `expected` rows with `--date`, and without it those or a refusal.
+#[track_caller]
+fn assert_days(statements: &[String], expected: &[&str]) -> BalanceFile {
+    match read_statements(statements) {
+        Ok(file) => assert_eq!(format_days(&file), expected, "{statements:?}"),
+        result => assert_error(result, NOT_CERTAIN),
+    }
+    let days = format!("{}..{}", &expected[0][..2], &expected[expected.len() - 1][..2]);
+    let file = read_with_days(statements, &days).unwrap();
+    assert_eq!(format_days(&file), expected, "{statements:?}");
+    file
 }
 
 fn format_days(file: &BalanceFile) -> Vec<String> {
@@ -56,8 +77,8 @@ fn statement_of_several_days_gives_the_balances_of_each() {
         [(&*period, "OPBD", 4), (&period, "OPBD", 8), ("", "OPBD", 4), ("", "PRCD", 3)]
     {
         let statement = format_statement(period, code, opening_day, &[(5, 7), (4, 20), (5, 3)]);
-        let file = read_statements(&[statement]).unwrap();
-        assert_eq!(format_days(&file), ["04 500 520", "05 520 530", "08 530 530"]);
+        assert_eq!(read_statements(std::slice::from_ref(&statement)).is_ok(), !period.is_empty());
+        let file = assert_days(&[statement], &["04 500 520", "05 520 530", "08 530 530"]);
         assert!(file.warnings[0].contains("covers several days"), "{:?}", file.warnings);
     }
 }
@@ -89,13 +110,14 @@ fn statement_of_several_days_is_refused_unless_its_entries_give_each_balance() {
         format_statement("", "OPBD", 1, &[]),
         format_statement("", "PRCD", 4, &[(8, 10)]),
         format_statement("", "OPBD", 7, &[(7, 10), (8, 10)]),
-        format_statement("", "OPBD", 8, &[(5, 20), (8, 10)]),
+        format_statement("", "OPBD", 8, &[(5, 20), (8, 9)]),
         format_statement("", "OPBD", 8, &[(8, 20), (9, 10)]),
     ] {
-        assert_error(
-            read_statements(&[statement]),
-            "Stmt: the statement's period covers several days",
-        );
+        let statements = [statement];
+        assert_error(read_statements(&statements), NOT_CERTAIN);
+        for days in ["01..08", "05..08", "07..08", "08..09"] {
+            assert_error(read_with_days(&statements, days), "contradicts the statement");
+        }
     }
 }
 
@@ -119,10 +141,9 @@ fn one_business_day_may_start_on_an_earlier_date() {
         (format_statement(&format_period("08T00:00", "09T00:00"), "PRCD", 1, &[]), 0),
         (format_statement("", "OPBD", 1, &[(8, 30)]), 0),
         (format_statement("", "PRCD", 5, &[]), 0),
-        (format_statement("", "OPBD", 7, &[(8, 29)]), 2),
+        (format_statement("", "OPBD", 7, &[(8, 29)]), 1),
     ] {
-        let file = read_statements(std::slice::from_ref(&statement)).unwrap();
-        assert_eq!(format_days(&file), ["08 500 530"], "{statement}");
+        let file = assert_days(std::slice::from_ref(&statement), &["08 500 530"]);
         assert_eq!(file.warnings.len(), expected_warning_count, "{statement}");
     }
 }
@@ -132,8 +153,7 @@ fn day_without_entries_has_unchanged_balances() {
     let expected = ["02 500 500", "03 500 530", "04 530 530", "05 530 530", "08 530 530"];
     for start in ["02T00:00", "01T19:00"] {
         let statement = format_statement(&format_period(start, "08T23:59"), "OPBD", 2, &[(3, 30)]);
-        let file = read_statements(&[statement]).unwrap();
-        assert_eq!(format_days(&file), expected, "{start}");
+        let file = assert_days(&[statement], &expected);
         let weekend = BalanceFile { statements: file.idle_statements, ..BalanceFile::default() };
         assert_eq!(format_days(&weekend), ["06 530 530", "07 530 530"]);
     }
@@ -145,27 +165,28 @@ fn day_without_entries_has_unchanged_balances() {
 fn two_business_days_are_never_read_as_one() {
     let entries = [(7, 20), (8, 10)];
     let statement = format_statement(&format_period("07T08:00", "08T09:00"), "OPBD", 7, &entries);
-    assert_eq!(format_days(&read_statements(&[statement]).unwrap()), ["07 500 520", "08 520 530"]);
     for statement in [
+        statement,
+        format_statement("", "OPBD", 8, &[(5, 20), (8, 10)]),
         format_statement("", "OPBD", 7, &[]),
         format_statement("", "OPBD", 5, &[]),
         format_statement(&format_period("07T08:00", "08T07:00"), "OPBD", 7, &[]),
         format_statement(&format_period("07T13:00", "08T13:00"), "OPBD", 7, &entries),
     ] {
-        assert_error(read_statements(&[statement]), "Stmt: the statement's period");
+        assert_error(read_statements(&[statement]), NOT_CERTAIN);
     }
 }
 
 #[test]
 fn entry_of_the_first_evening_gives_no_row_for_that_date() {
-    let read_days = |start: &str, entries: &[(u8, Option<u8>, u32)]| {
+    let format_statements = |start: &str, entries: &[(u8, Option<u8>, u32)]| {
         let entries = String::from_iter(entries.iter().map(|&(day, value_day, amount)| {
             let value_date = value_day.map(|it| format!("<ValDt><Dt>2027-03-{it:02}</Dt></ValDt>"));
             format_entry(day, amount)
                 .replace("</Ntry>", &(value_date.unwrap_or_default() + "</Ntry>"))
         }));
         let statement = format_statement(&format_period(start, "08T18:00"), "OPBD", 8, &[]);
-        read_statements(&[statement + &entries]).map(|file| format_days(&file))
+        [statement + &entries]
     };
     for entries in [
         [(5, Some(8), 20), (8, None, 10)],
@@ -173,17 +194,16 @@ fn entry_of_the_first_evening_gives_no_row_for_that_date() {
         [(5, Some(5), 20), (5, Some(9), 10)],
         [(6, Some(8), 20), (7, Some(8), 10)],
     ] {
-        assert_eq!(read_days("05T18:00", &entries).unwrap(), ["08 500 530"], "{entries:?}");
+        assert_days(&format_statements("05T18:00", &entries), &["08 500 530"]);
     }
-    assert_eq!(
-        read_days("03T18:00", &[(3, Some(4), 20), (4, Some(5), 10)]).unwrap(),
-        ["04 500 520", "05 520 530", "08 530 530"]
-    );
+    let statements = format_statements("03T18:00", &[(3, Some(4), 20), (4, Some(5), 10)]);
+    assert_error(read_statements(&statements), NOT_CERTAIN);
+    assert_error(read_with_days(&statements, "04..08"), "do not give the balances of each");
     for (start, first_day, second_day) in
         [("03T18:00", 3, 4), ("05T18:00", 5, 6), ("05T13:00", 5, 8)]
     {
-        let result = read_days(start, &[(first_day, None, 20), (second_day, None, 10)]);
-        assert_error(result, "period is ambiguous");
+        let statements = format_statements(start, &[(first_day, None, 20), (second_day, None, 10)]);
+        assert_error(read_statements(&statements), NOT_CERTAIN);
     }
 }
 
@@ -207,7 +227,8 @@ fn every_announced_page_is_required() {
                      <Stmt>{page}</Stmt></BkToCstmrStmt>"
                 )
             }));
-            let options = BalanceOptions { member: Some("m01".into()), member_codes: None };
+            let options =
+                BalanceOptions { member: Some("m01".into()), ..BalanceOptions::default() };
             read_balances(text.as_bytes(), &options)
         };
         for numbers in [&[1, 2, 3][..], &[3, 1, 2], &[1, 2, 3, 1, 2, 3]] {
@@ -258,8 +279,7 @@ fn closing_balance_after_the_end_of_the_period_adds_no_day() {
             let closing = format_balance("CLBD", 5, 530).replace("<Dt>2027-03-05</Dt>", date);
             let parts =
                 [format_period("04T00:00", end), format_balance("OPBD", 4, 500), closing, entries];
-            let file = read_statements(&[parts.concat()]).unwrap();
-            assert_eq!(format_days(&file), ["04 500 530"], "{end} {date}");
+            let file = assert_days(&[parts.concat()], &["04 500 530"]);
             assert!(file.idle_statements.is_empty());
         }
     }
@@ -268,7 +288,8 @@ fn closing_balance_after_the_end_of_the_period_adds_no_day() {
 #[test]
 fn period_may_end_at_hour_24() {
     let week = format_statement(&format_period("02T00:00", "08T24:00"), "OPBD", 8, &[]);
-    assert_error(read_statements(&[week]), "several days");
+    assert_error(read_statements(std::slice::from_ref(&week)), NOT_CERTAIN);
+    assert_error(read_with_days(&[week], "08"), "several days");
     let day = format_statement(&format_period("08T00:00", "08T24:00"), "OPBD", 7, &[]);
     assert_eq!(format_days(&read_statements(&[day]).unwrap()), ["08 500 530"]);
 }
@@ -281,8 +302,7 @@ fn statement_of_a_night_cycle_keeps_the_date_of_its_balances() {
     );
     for end in ["04T23:59", "05T00:00"] {
         let balances = format_balance("OPBD", 5, 500) + &format_balance("CLBD", 5, 530);
-        let file = read_statements(&[format_period("04T19:30", end) + &balances + &entry]);
-        assert_eq!(format_days(&file.unwrap()), ["05 500 530"], "{end}");
+        assert_days(&[format_period("04T19:30", end) + &balances + &entry], &["05 500 530"]);
     }
 }
 
@@ -314,38 +334,33 @@ fn format_dated_statement(
     statement
 }
 
-/// Returns the rows of one statement of [`format_dated_statement`], which opens with 500.
-fn read_dated_statement(
+/// Like [`assert_days`], for one statement of [`format_dated_statement`], which opens with 500.
+#[track_caller]
+fn assert_dated_days(
     period: [&str; 2],
     balances: [&str; 3],
     entries: &[[&str; 2]],
-) -> Result<Vec<String>, InputError> {
-    let statement = format_dated_statement(period, balances, 500, entries);
-    read_statements(&[statement]).map(|file| format_days(&file))
+    expected: &[&str],
+) {
+    assert_days(&[format_dated_statement(period, balances, 500, entries)], expected);
 }
 
 #[test]
 fn business_day_from_an_evening_in_utc_gives_no_row_for_its_first_date() {
     for (start, day) in [("03", "04"), ("05", "08")] {
         let [start_time, end_time] = [start, day].map(|it| format!("{it}T09:00:00Z"));
-        let evening = format!("{start}T10:00:00Z");
-        let read_days = |balances, entries: &[[&str; 2]]| {
-            read_dated_statement([&start_time, &end_time], balances, entries)
-        };
+        let (period, evening) = ([&*start_time, &end_time], format!("{start}T10:00:00Z"));
         let timed_balances = ["OPBD", &start_time, &end_time];
         for balances in
             [["OPBD", day, day], ["PRCD", start, day], ["OPBD", start, day], timed_balances]
         {
-            assert_eq!(read_days(balances, &[[day, day]]).unwrap(), [format!("{day} 500 510")]);
-            let entries = [[&*evening, day], [day, ""]];
-            assert_eq!(read_days(balances, &entries).unwrap(), [format!("{day} 500 520")]);
-            match balances == timed_balances {
-                true => assert_error(read_days(balances, &[]), "period is ambiguous"),
-                false => assert_eq!(read_days(balances, &[]).unwrap(), [format!("{day} 500 500")]),
+            for entries in
+                [&[][..], &[[day, day]], &[[&*evening, day], [day, ""]], &[[&evening, ""]]]
+            {
+                let expected = format!("{day} 500 {}", 500 + 10 * entries.len());
+                assert_dated_days(period, balances, entries, &[&expected]);
             }
         }
-        let days = read_days(["OPBD", day, day], &[[&evening, ""]]).unwrap();
-        assert_eq!(days, [format!("{day} 500 510")]);
     }
 }
 
@@ -364,15 +379,14 @@ fn business_day_from_a_midnight_in_utc_gives_no_row_for_its_last_date() {
                 (&[["04", "04"]], "04 500 510"),
                 (&[["04", "05"]], "04 500 510"),
                 (&[["04T15:00:00Z", "04"], ["05T02:00:00Z", "04"]], "04 500 520"),
+                (&[["04T15:00:00Z", ""], ["05T02:00:00Z", ""]], "04 500 520"),
             ] {
-                let days = read_dated_statement(period, balances, entries).unwrap();
-                assert_eq!(days, [expected], "{period:?} {balances:?} {entries:?}");
+                assert_dated_days(period, balances, entries, &[expected]);
             }
         }
     }
     let period = ["06T05:00:00Z", "09T04:59:59Z"];
-    let days = read_dated_statement(period, ["OPBD", period[0], period[1]], &[["08", "08"]]);
-    assert_eq!(days.unwrap(), ["08 500 510"]);
+    assert_dated_days(period, ["OPBD", period[0], period[1]], &[["08", "08"]], &["08 500 510"]);
 }
 
 #[test]
@@ -384,19 +398,19 @@ fn night_cycle_needs_no_value_date() {
         for (entries, closing_balance) in
             [(&[][..], 500), (&[[&*booking_time, ""]], 510), (&[[evening, day]], 510)]
         {
-            let days = read_dated_statement([&start, end], ["OPBD", day, day], entries).unwrap();
-            assert_eq!(days, [format!("{day} 500 {closing_balance}")], "{end} {entries:?}");
+            let expected = format!("{day} 500 {closing_balance}");
+            assert_dated_days([&start, end], ["OPBD", day, day], entries, &[&expected]);
         }
     }
 }
 
 #[test]
 fn night_cycle_may_have_timed_balances() {
-    let period = ["04T19:30:00", "05T00:00:00"];
-    let balances = ["OPBD", period[0], period[1]];
-    for (value_date, expected) in [("05", "05 500 510"), ("04", "04 500 510")] {
-        let days = read_dated_statement(period, balances, &[["04T22:00:00", value_date]]);
-        assert_eq!(days.unwrap(), [expected]);
+    for period in [["04T19:30:00", "05T00:00:00"], ["04T19:30:00", "04T23:59:59"]] {
+        for (value_date, expected) in [("05", "05 500 510"), ("04", "04 500 510")] {
+            let balances = ["OPBD", period[0], period[1]];
+            assert_dated_days(period, balances, &[["04T22:00:00", value_date]], &[expected]);
+        }
     }
 }
 
@@ -409,47 +423,43 @@ fn next_date_of_a_closing_balance_gets_no_row_whatever_the_entries() {
         {
             let start = format!("{day}T{start}:00:00");
             for (entries, closing_balance) in [(&[][..], 500), (&[[day, next_day]], 510)] {
-                let days = read_dated_statement([&start, &end], ["OPBD", day, next_day], entries);
-                assert_eq!(
-                    days.unwrap(),
-                    [format!("{day} 500 {closing_balance}")],
-                    "{end} {entries:?}"
-                );
+                let expected = format!("{day} 500 {closing_balance}");
+                assert_dated_days([&start, &end], ["OPBD", day, next_day], entries, &[&expected]);
             }
         }
     }
 }
 
-#[test]
-fn one_day_between_timed_balances_is_never_split() {
-    let period = ["04T05:00:00Z", "05T05:00:00Z"];
-    let entries = [["04T15:00:00Z", ""], ["05T02:00:00Z", ""]];
-    let result = read_dated_statement(period, ["OPBD", period[0], period[1]], &entries);
-    assert_error(result, "period is ambiguous");
-}
-
 /// A bank at UTC-5 has the same dates as one at UTC+13 whose day ends at 18:00.
 #[test]
-#[should_panic(expected = "the statement is filed for another day")]
-fn known_issue_statement_in_utc_without_value_dates_is_filed_for_its_business_day() {
+fn statement_in_utc_without_value_dates_is_filed_for_its_business_day() {
     let period = ["04T05:00:00Z", "05T05:00:00Z"];
-    let days =
-        read_dated_statement(period, ["OPBD", period[0], period[1]], &[["05T02:00:00Z", ""]]);
-    assert_eq!(days.unwrap(), ["04 500 510"], "the statement is filed for another day");
+    let balances = ["OPBD", period[0], period[1]];
+    let statements = [format_dated_statement(period, balances, 500, &[["05T02:00:00Z", ""]])];
+    let remedy = "may be 2027-03-04 or 2027-03-05. Give its business day with --date";
+    assert_error(read_statements(&statements), remedy);
+    assert_days(&statements, &["04 500 510"]);
+    assert_days(&statements, &["05 500 510"]);
+    for days in ["03", "06", "04..05"] {
+        assert_error(read_with_days(&statements, days), "contradicts the statement");
+    }
 }
 
 #[test]
 fn period_from_a_sunday_evening_in_utc_keeps_its_last_day() {
     let period = ["07T09:00:00Z", "10T09:00:00Z"];
     for balances in [["OPBD", "08", "10"], ["PRCD", "05", "10"], ["OPBD", period[0], period[1]]] {
-        let days = read_dated_statement(period, balances, &[["08", "08"], ["09T11:00:00Z", "10"]]);
-        assert_eq!(days.unwrap(), ["08 500 510", "09 510 510", "10 510 520"], "{balances:?}");
-        let days = read_dated_statement(period, balances, &[["08", "08"]]);
-        assert_eq!(days.unwrap(), ["08 500 510", "09 510 510", "10 510 510"], "{balances:?}");
+        let entries = [["08", "08"], ["09T11:00:00Z", "10"]];
+        assert_dated_days(period, balances, &entries, &["08 500 510", "09 510 510", "10 510 520"]);
+        assert_dated_days(
+            period,
+            balances,
+            &entries[..1],
+            &["08 500 510", "09 510 510", "10 510 510"],
+        );
     }
     let period = ["07T10:00:00Z", "08T10:00:00Z"];
-    let days = read_dated_statement(period, ["OPBD", period[0], period[1]], &[]);
-    assert_eq!(days.unwrap(), ["08 500 500"]);
+    assert_dated_days(period, ["OPBD", period[0], period[1]], &[], &["08 500 500"]);
 }
 
 #[test]
@@ -459,75 +469,130 @@ fn night_cycle_in_utc_follows_the_previous_closing_balance() {
         (&[["08T11:00:00Z", "09"]], "09 500 510"),
         (&[["08T11:00:00Z", ""]], "09 500 510"),
     ] {
-        let days =
-            read_dated_statement(["08T09:00:00Z", "08T14:30:00Z"], ["PRCD", "08", "09"], entries);
-        assert_eq!(days.unwrap(), [expected], "{entries:?}");
+        let period = ["08T09:00:00Z", "08T14:30:00Z"];
+        assert_dated_days(period, ["PRCD", "08", "09"], entries, &[expected]);
     }
 }
 
 #[test]
 fn business_day_in_utc_may_have_under_24_hours() {
     let period = ["03T10:00:00Z", "04T07:00:00Z"];
-    let days = read_dated_statement(period, ["OPBD", "04", "04"], &[["04", "04"]]);
-    assert_eq!(days.unwrap(), ["04 500 510"]);
+    assert_dated_days(period, ["OPBD", "04", "04"], &[["04", "04"]], &["04 500 510"]);
 }
 
 #[test]
 fn business_day_from_an_afternoon_in_utc_gives_no_row_for_its_first_date() {
-    let read_days = |period, day| read_dated_statement(period, ["OPBD", "02", day], &[[day, day]]);
-    assert_eq!(read_days(["02T06:00:00Z", "03T06:00:00Z"], "03").unwrap(), ["03 500 510"]);
-    let days = read_days(["02T06:00:00Z", "04T06:00:00Z"], "04").unwrap();
-    assert_eq!(days, ["03 500 500", "04 500 510"]);
-    // 04:00Z is an afternoon in Sydney and a midnight in New York.
-    assert_error(read_days(["02T04:00:00Z", "03T04:00:00Z"], "03"), "period is ambiguous");
+    for (period, day, expected) in [
+        (["02T06:00:00Z", "03T06:00:00Z"], "03", &["03 500 510"][..]),
+        (["02T06:00:00Z", "04T06:00:00Z"], "04", &["03 500 500", "04 500 510"]),
+        (["02T04:00:00Z", "03T04:00:00Z"], "03", &["03 500 510"]),
+    ] {
+        assert_dated_days(period, ["OPBD", "02", day], &[[day, day]], expected);
+    }
 }
 
 #[test]
 fn late_entry_in_utc_does_not_move_a_statement_to_the_next_day() {
     let period = ["02T08:00:00Z", "03T07:59:59Z"];
-    let read_days = |entries: &[[&str; 2]]| {
-        read_dated_statement(period, ["OPBD", period[0], period[1]], entries)
-    };
     let entries = [["02T18:00:00Z", "02"], ["03T00:30:00Z", "02"]];
-    // Alone, the late entry may also be a back-valued one of a bank in Tokyo.
-    assert_error(read_days(&entries[1..]), "period is ambiguous");
-    assert_eq!(read_days(&entries).unwrap(), ["02 500 520"]);
+    assert_dated_days(period, ["OPBD", period[0], period[1]], &entries[1..], &["02 500 510"]);
+    assert_dated_days(period, ["OPBD", period[0], period[1]], &entries, &["02 500 520"]);
 }
 
-/// Returns the rows of two pages from day 2 to day 4, with one entry on day 3 and one on `last_day`.
-fn read_two_pages(
-    time: &str,
-    opening_date: &str,
-    last_day: &str,
-) -> Result<Vec<String>, InputError> {
+/// Returns two pages from day 2 to day 4, with one entry on day 3 and one on `last_day`.
+fn format_two_pages(time: &str, opening_date: &str, last_day: &str) -> [String; 2] {
     let [start, end] = ["02", "04"].map(|day| format!("{day}T{time}"));
     let format_page = |balances, opening_balance, day, code: &str| {
         let balance_type = format!("<Cd>{code}</Cd></CdOrPrtry>");
         format_dated_statement([&start, &end], balances, opening_balance, &[[day, day]])
             .replace(&balance_type, &format!("{balance_type}<SubTp><Cd>INTM</Cd></SubTp>"))
     };
-    let pages = [
+    [
         format_page(["OPBD", opening_date, "03"], 500, "03", "CLBD"),
         format_page(["OPBD", "03", last_day], 510, last_day, "OPBD"),
-    ];
-    read_statements(&pages).map(|file| format_days(&file))
+    ]
 }
 
 #[test]
 fn first_page_has_the_first_date_only_if_the_last_page_lacks_the_last() {
-    for opening_date in ["02", "02T09:00:00Z"] {
-        assert_error(read_two_pages("09:00:00Z", opening_date, "04"), "period is ambiguous");
+    for opening_date in ["02", "02T09:00:00Z", "03", "03T00:00:00"] {
+        assert_days(
+            &format_two_pages("09:00:00Z", opening_date, "04"),
+            &["03 500 510", "04 510 520"],
+        );
     }
-    for opening_date in ["03", "03T00:00:00"] {
-        let days = read_two_pages("09:00:00Z", opening_date, "04").unwrap();
-        assert_eq!(days, ["03 500 510", "04 510 520"], "{opening_date}");
-    }
-    assert_eq!(read_two_pages("08:00:00Z", "02", "03").unwrap(), ["02 500 500", "03 500 520"]);
+    assert_days(&format_two_pages("08:00:00Z", "02", "03"), &["02 500 500", "03 500 520"]);
 }
 
 #[test]
-#[should_panic(expected = "the first page files the previous day")]
-fn known_issue_first_page_from_an_early_hour_in_utc_gives_no_row_for_its_first_date() {
-    let days = read_two_pages("04:00:00Z", "02", "04").unwrap();
-    assert_eq!(days, ["03 500 510", "04 510 520"], "the first page files the previous day");
+fn first_page_from_an_early_hour_in_utc_gives_no_row_for_its_first_date() {
+    let pages = format_two_pages("04:00:00Z", "02", "04");
+    assert_days(&pages, &["03 500 510", "04 510 520"]);
+    assert_error(read_with_days(&pages, "02..04"), "it starts on another day");
+}
+
+#[test]
+fn ordinary_statement_needs_no_date_and_contradicts_any_other() {
+    let format_timed = |opening: &str, closing: &str| {
+        format_statement("", "OPBD", 7, &[(8, 30)])
+            .replace("<Dt>2027-03-07</Dt>", &format!("<DtTm>2027-03-{opening}</DtTm>"))
+            .replacen("<Dt>2027-03-08</Dt>", &format!("<DtTm>2027-03-{closing}</DtTm>"), 1)
+    };
+    let old_period = format_period("01T08:00", "01T12:30").replace("2027", "2007");
+    for statement in [
+        format_statement("", "OPBD", 8, &[]),
+        format_statement("", "OPBD", 5, &[(8, 30)]),
+        format_statement("", "OPBD", 5, &[(8, 29)]),
+        format_statement("", "PRCD", 5, &[]),
+        format_statement(&old_period, "OPBD", 7, &[(8, 30)]),
+        format_statement(&format_period("08T00:00", "08T23:59"), "OPBD", 5, &[]),
+        format_statement(&format_period("07T23:59", "08T23:59"), "OPBD", 7, &[]),
+        format_statement(&format_period("07T18:00", "08T18:00"), "OPBD", 8, &[(7, 20), (8, 10)]),
+        format_timed("08T00:00:00Z", "08T23:59:59Z"),
+        format_timed("08T00:00:00", "08T00:00:00"),
+        format_timed("08T08:00:00+01:00", "08T18:00:00+01:00"),
+        format_timed("05T23:59:59+01:00", "08T23:59:59+01:00"),
+    ] {
+        let statements = [statement];
+        assert_eq!(
+            format_days(&read_statements(&statements).expect(&statements[0])),
+            ["08 500 530"]
+        );
+        assert_days(&statements, &["08 500 530"]);
+        for days in ["05", "07", "09"] {
+            assert_error(read_with_days(&statements, days), "whose day is 2027-03-08");
+        }
+    }
+}
+
+#[test]
+fn each_of_several_closing_balances_ends_a_day() {
+    let closings = [(5, 530), (4, 520), (5, 530)].map(|(day, it)| format_balance("CLBD", day, it));
+    let (period, entries) =
+        (format_period("04T00:00", "05T23:59"), format_entry(4, 20) + &format_entry(5, 10));
+    let opening = format_balance("OPBD", 4, 500);
+    let openings = opening.clone() + &format_balance("OPBD", 5, 520);
+    for start in [opening.clone(), period + &opening, openings, format_balance("PRCD", 3, 500)] {
+        for entries in ["", &entries] {
+            let file =
+                read_statements(&[format!("{start}{}{entries}", closings.concat())]).unwrap();
+            assert_eq!(format_days(&file), ["04 500 520", "05 520 530"]);
+            assert_eq!(file.warnings, [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn stated_days_also_check_a_table() {
+    let text =
+        "member,currency,settlement_date,opening_balance,closing_balance\nm01,EUR,2027-03-08,1,2";
+    let read_table = |days: &str| {
+        let options = BalanceOptions { days: days.parse().ok(), ..BalanceOptions::default() };
+        read_balances(text.as_bytes(), &options)
+    };
+    assert!(read_table("2027-03-08").is_ok());
+    assert_error(
+        read_table("2027-03-09"),
+        "line 2: settlement_date: is 2027-03-08, which contradicts",
+    );
 }

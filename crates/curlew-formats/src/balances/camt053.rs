@@ -1,16 +1,20 @@
 //! Reads the booked balances of ISO 20022 bank-to-customer statements (camt.053).
 
-use curlew_rules::{Currency, MAX_PARTY_LENGTH, PartyKind, SettlementDate, parse_balance};
+use std::collections::BTreeMap;
+
+use curlew_rules::{Currency, MAX_PARTY_LENGTH, PartyKind, parse_balance};
 use jiff::Timestamp;
 
+use super::dates::{MAX_DAY_COUNT, Period, WrittenDate, add_days};
+use super::entries::EntrySums;
 use super::pages::PageChecker;
-use super::period::{EntrySums, split_into_days};
-use super::{BalanceOptions, BalanceRow};
+use super::statement::Statement;
+use super::{BalanceOptions, BalanceRow, MAX_ROW_COUNT, build_row_count_error};
 use crate::InputError;
 use crate::identifier::get_institution_bic;
 use crate::iso20022::{
     MessageFinder, MessageStart, MessageType, check_header_size, check_no_nested_message,
-    check_text_length, collect_texts, get_required, parse_currency, parse_date_element,
+    check_text_length, collect_texts, get_required, parse_currency,
 };
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
@@ -27,12 +31,13 @@ pub(super) fn has_message(source: &Source) -> bool {
     String::from_utf8_lossy(source.prefix()).contains(MESSAGE_ELEMENT)
 }
 
-pub(super) fn read_rows(
+/// Returns each `Stmt` of `source` as a statement of one page.
+pub(super) fn read_pages(
     source: Source,
     options: &BalanceOptions,
     warnings: &mut Vec<String>,
-    mut add_row: impl FnMut(BalanceRow) -> Result<(), InputError>,
-) -> Result<(), InputError> {
+) -> Result<Vec<Statement>, InputError> {
+    let mut statements = Vec::new();
     let mut reader = XmlReader::new(source);
     let (mut finder, mut pages) = (MessageFinder::new(MESSAGE_TYPE), PageChecker::default());
     while let Some(MessageStart { application_header, .. }) = finder.enter_message(&mut reader)? {
@@ -53,20 +58,26 @@ pub(super) fn read_rows(
             let (statement, entries) = read_statement(&mut reader, element)?;
             let recipient = header.as_ref().and_then(|header| header.find("MsgRcpt"));
             let member = resolve_member(&statement, [recipient, addressee], options)?;
-            let balances = find_booked_balances(&statement)?;
-            let row = convert_statement(&statement, header.as_ref(), balances, member)?;
-            if entries.reconcile_balances(&row) == Some(false) {
-                warnings.push(format!(
-                    "line {}: the booked entries do not lead from the opening to the closing balance",
-                    row.line
-                ));
-            }
+            let parts = convert_parts(&statement, header.as_ref(), entries, &member)?;
+            let [first, last] = [0, parts.len() - 1].map(|index| &parts[index].pages[0]);
             if let Some(pagination) = statement.find("StmtPgntn") {
-                pages.add_page(pagination, [&row; 2], None)?;
+                pages.add_page(pagination, [first, last], None)?;
             }
-            outer_rows.get_or_insert_with(|| [row.clone(), row.clone()])[1] = row.clone();
-            let rows = split_into_days(&statement, balances, &entries, row, warnings)?;
-            rows.into_iter().try_for_each(&mut add_row)?;
+            outer_rows.get_or_insert_with(|| [first.clone(), last.clone()])[1] = last.clone();
+            for mut part in parts {
+                let BalanceRow { line, balances, currency, .. } = part.pages[0];
+                if statements.len() == MAX_ROW_COUNT {
+                    return Err(build_row_count_error(line));
+                }
+                let is_reconciled = part.entries.reconcile_balances(balances, currency);
+                if !part.entries.is_empty() && is_reconciled == Some(false) {
+                    warnings.push(format!(
+                        "line {line}: the booked entries do not lead from the opening to the closing balance"
+                    ));
+                }
+                part.pages[0].index = statements.len();
+                statements.push(part);
+            }
         }
         if let Some(pagination) = header.as_ref().and_then(|header| header.find("MsgPgntn"))
             && let Some(outer_rows) = &outer_rows
@@ -74,7 +85,7 @@ pub(super) fn read_rows(
             pages.add_page(pagination, outer_rows.each_ref(), header.as_ref())?;
         }
     }
-    pages.check_completeness()
+    pages.check_completeness().map(|()| statements)
 }
 
 /// Completes `statement` without its entries, so that their number does not bound its size.
@@ -82,17 +93,15 @@ fn read_statement(
     reader: &mut XmlReader,
     mut statement: Element,
 ) -> Result<(Element, EntrySums), InputError> {
-    let (mut entries, mut closing_date) = (EntrySums::default(), None);
+    let (mut entries, mut period) = (EntrySums::default(), None);
     while let Some(child) = reader.read_child()? {
         check_no_nested_message(&child)?;
         if child.name == "Stmt" {
             return Err(child.build_error("Stmt", "is nested in Stmt"));
         } else if child.name == "Ntry" {
-            // The schema puts the balances before the entries.
-            let date = closing_date.get_or_insert_with(|| {
-                find_date(&statement, find_booked_balances(&statement).ok()?[1]).ok()
-            });
-            entries.add_entry(&child, *date)?;
+            // The schema puts the period and the balances before the entries.
+            let period = period.get_or_insert_with(|| read_period(&statement).ok().flatten());
+            entries.add_entry(&child, *period)?;
         } else if statement.children.len() < MAX_CHILD_COUNT {
             statement.children.push(child);
         } else {
@@ -103,21 +112,89 @@ fn read_statement(
     Ok((statement, entries))
 }
 
-/// Returns the opening and the closing balance. At a page break, either may be an interim balance.
-fn find_booked_balances(statement: &Element) -> Result<[&Element; 2], InputError> {
+/// Returns the `FrToDt` of `statement`, unless it ends over a year before every balance, as a constant
+/// of the bank's software does.
+fn read_period(statement: &Element) -> Result<Option<Period>, InputError> {
+    let dates = statement.get_children("Bal").flat_map(|it| WrittenDate::read_child(it, "Dt"));
+    let first_date = dates.flatten().map(|it| it.date).min();
+    Ok(Period::read(statement)?.filter(|period| {
+        first_date.is_none_or(|date| date <= add_days(period.end.date, MAX_DAY_COUNT.into()))
+    }))
+}
+
+/// Returns one statement for each closing balance of `statement`, and at least one.
+fn convert_parts(
+    statement: &Element,
+    header: Option<&Element>,
+    mut entries: EntrySums,
+    member: &str,
+) -> Result<Vec<Statement>, InputError> {
+    let (period, pairs) = (read_period(statement)?, pair_booked_balances(statement)?);
+    let parts = pairs.iter().enumerate().map(|(index, &[opening, closing])| {
+        let closing_date = (WrittenDate::read_child(closing, "Dt")?.or(period.map(|it| it.end)))
+            .ok_or_else(|| closing.build_error("Dt", "is missing"))?;
+        let row = convert_balances(statement, header, [opening, closing], closing_date, member)?;
+        let is_last = index + 1 == pairs.len();
+        Ok(Statement {
+            balances: row.balances,
+            // Each later part starts at the closing balance of the one before it.
+            period: (period.filter(|_| index == 0)).map(|period| {
+                if is_last { period } else { Period { end: closing_date.to_end(), ..period } }
+            }),
+            opening: WrittenDate::read_child(opening, "Dt")?,
+            is_previous_closing: has_code(opening, "PRCD") || has_code(opening, "CLBD"),
+            closing: closing_date,
+            entries: if is_last {
+                std::mem::take(&mut entries)
+            } else {
+                entries.take_until(row.date)
+            },
+            pages: vec![row],
+        })
+    });
+    parts.collect()
+}
+
+/// Returns each closing balance with its opening balance. At a page break, either may be an interim balance.
+fn pair_booked_balances(statement: &Element) -> Result<Vec<[&Element; 2]>, InputError> {
+    let [mut openings, mut closings] =
+        [list_balances(statement, "OPBD")?, list_balances(statement, "CLBD")?];
     // PRCD is the closing balance of the previous statement, which some banks send instead of OPBD.
-    let opening = match find_balance(statement, "OPBD")? {
-        Some(opening) => Some(opening),
-        None => find_balance(statement, "PRCD")?,
-    };
+    if openings.is_empty() {
+        openings = list_balances(statement, "PRCD")?;
+    }
     let mut interim_balances = statement.get_children("Bal").filter(|it| has_code(it, "ITBD"));
-    let cause = "the statement has no opening booked balance (OPBD or PRCD)";
-    let opening = opening
-        .or_else(|| interim_balances.next())
-        .ok_or_else(|| statement.build_error("Bal", cause))?;
-    let cause = "the statement has no closing booked balance (CLBD)";
-    let closing = find_balance(statement, "CLBD")?.or(interim_balances.last());
-    Ok([opening, closing.ok_or_else(|| statement.build_error("Bal", cause))?])
+    if openings.is_empty() {
+        let cause = "the statement has no opening booked balance (OPBD or PRCD)";
+        openings.push(interim_balances.next().ok_or_else(|| statement.build_error("Bal", cause))?);
+    }
+    if closings.is_empty() {
+        let cause = "the statement has no closing booked balance (CLBD)";
+        closings.push(interim_balances.last().ok_or_else(|| statement.build_error("Bal", cause))?);
+    }
+    if openings.len() == 1 {
+        openings.extend(&closings[..closings.len() - 1]);
+    }
+    if openings.len() != closings.len() {
+        let cause =
+            "the statement has several opening balances, expected one, or one for each CLBD";
+        return Err(openings[1].build_error("Bal", cause));
+    }
+    Ok(openings.into_iter().zip(closings).map(<[_; 2]>::from).collect())
+}
+
+/// Returns the distinct balances of type `code`, by date.
+fn list_balances<'a>(statement: &'a Element, code: &str) -> Result<Vec<&'a Element>, InputError> {
+    let mut balances_by_date = BTreeMap::new();
+    for balance in statement.get_children("Bal").filter(|balance| has_code(balance, code)) {
+        let date = WrittenDate::read_child(balance, "Dt")?.map(|it| it.date);
+        let first = *balances_by_date.entry(date).or_insert(balance);
+        if parse_signed_amount(first)? != parse_signed_amount(balance)? {
+            let cause = format!("{code} occurs twice in the statement for one date");
+            return Err(balance.build_error("Bal", cause));
+        }
+    }
+    Ok(balances_by_date.into_values().collect())
 }
 
 fn has_code(balance: &Element, code: &str) -> bool {
@@ -142,11 +219,12 @@ fn read_sequence(statement: &Element, header: Option<&Element>) -> [Option<i64>;
     ]
 }
 
-fn convert_statement(
+fn convert_balances(
     statement: &Element,
     header: Option<&Element>,
     [opening, closing]: [&Element; 2],
-    member: String,
+    closing_date: WrittenDate,
+    member: &str,
 ) -> Result<BalanceRow, InputError> {
     // The row of each day gets a copy.
     let account = get_account(statement).unwrap_or_default();
@@ -160,9 +238,9 @@ fn convert_statement(
         |balance: &Element| balance.get_text("Tp/SubTp/Cd") == "INTM" || has_code(balance, "ITBD");
     Ok(BalanceRow {
         line: statement.line,
-        member,
+        member: member.to_owned(),
         currency,
-        date: find_date(statement, closing)?,
+        date: closing_date.date,
         balances: [opening_balance, closing_balance],
         is_intermediate: [opening, closing].map(is_intermediate),
         account: Some(account.to_owned()),
@@ -171,22 +249,6 @@ fn convert_statement(
         idle_days: None,
         ambiguous_date: None,
     })
-}
-
-fn find_balance<'a>(statement: &'a Element, code: &str) -> Result<Option<&'a Element>, InputError> {
-    let mut balances = statement.get_children("Bal").filter(|balance| has_code(balance, code));
-    match (balances.next(), balances.next()) {
-        (_, Some(second)) => {
-            Err(second.build_error("Bal", format!("{code} occurs twice in the statement")))
-        }
-        (first, None) => Ok(first),
-    }
-}
-
-fn find_date(statement: &Element, closing: &Element) -> Result<SettlementDate, InputError> {
-    let element =
-        closing.find("Dt/Dt").or(closing.find("Dt/DtTm")).or(statement.find("FrToDt/ToDtTm"));
-    parse_date_element(element.ok_or_else(|| closing.build_error("Dt", "is missing"))?)
 }
 
 /// Returns the amount of a balance or an entry, negative for a debit, and its currency.

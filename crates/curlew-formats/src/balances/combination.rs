@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use curlew_rules::SettlementDate;
 
-use super::period::{describe_ambiguity, is_weekday};
-use super::{BalanceRow, MAX_ROW_COUNT, build_row_count_error};
+use super::dates::is_weekday;
+use super::{BalanceRow, MAX_ROW_COUNT, build_missing_page_error, build_row_count_error};
 use crate::InputError;
 
 /// Returns the statements by member, currency and date.
@@ -20,24 +20,21 @@ pub(super) fn combine_rows(
     }
     let mut statements: Vec<BalanceRow> = Vec::new();
     for rows in rows_by_key.into_values() {
-        // The pages of two statements may have the same numbers, and then only the file orders them.
-        let (mut statement, notices) =
-            join_rows(&sort_rows(&rows)).or_else(|_| join_rows(&rows))?;
+        let (statement, notices) = join_rows(&order_rows(&rows)?)?;
         warnings.extend(notices);
-        if let Some(previous) = statements.last_mut()
-            && previous.has_page_break_before(&statement)
-        {
-            (previous.is_intermediate[1], statement.is_intermediate[0]) = (false, false);
-        }
         statements.push(statement);
     }
     match statements.iter().find(|statement| statement.is_intermediate.contains(&true)) {
-        Some(partial) => Err(InputError::new(
-            "the statement has several pages, and the file lacks the first or the last",
-        )
-        .with_line(partial.line)),
+        Some(partial) => Err(build_missing_page_error(partial.line)),
         None => Ok(statements),
     }
+}
+
+/// Returns `rows` in an order in which each continues or repeats those before it.
+pub(super) fn order_rows<'a>(rows: &[&'a BalanceRow]) -> Result<Vec<&'a BalanceRow>, InputError> {
+    let sorted_rows = sort_rows(rows);
+    // The pages of two statements may have the same numbers, and then only the file orders them.
+    join_rows(&sorted_rows).map(|_| sorted_rows).or_else(|_| join_rows(rows).map(|_| rows.to_vec()))
 }
 
 /// Returns the distinct `rows` of one day, ordered by the sequence fields that all of them have.
@@ -81,17 +78,6 @@ fn join_rows(rows: &[&BalanceRow]) -> Result<(BalanceRow, Vec<String>), InputErr
     Ok((first, warnings))
 }
 
-/// Whether the `Stmt` of `statements[0]` has a row of `date`. Its pages have the same period.
-fn has_later_day(statements: &[BalanceRow], date: SettlementDate) -> bool {
-    let first = &statements[0];
-    let has_same_period = |row: &&BalanceRow| {
-        (&row.account, row.currency, row.sequence[0])
-            == (&first.account, first.currency, first.sequence[0])
-    };
-    let row_count = usize::from(date.0.saturating_sub(first.date.0)) + 1;
-    statements.iter().take(row_count).take_while(has_same_period).any(|row| row.date == date)
-}
-
 /// Returns the days without entries that `statements`, in the order of [`combine_rows`], cover: the
 /// weekdays of a statement of several days, and then all others.
 pub(super) fn list_idle_days(
@@ -101,10 +87,6 @@ pub(super) fn list_idle_days(
     for (index, statement) in statements.iter().enumerate() {
         let Some(idle_days) = statement.idle_days else { continue };
         let mut first_date = idle_days.first_date;
-        if idle_days.conflicting_date.is_some_and(|date| has_later_day(&statements[index..], date))
-        {
-            return Err(InputError::new(describe_ambiguity(first_date)).with_line(statement.line));
-        }
         if let Some(previous) = statements[..index].last()
             && previous.member.eq_ignore_ascii_case(&statement.member)
             && previous.currency == statement.currency

@@ -86,7 +86,8 @@ async fn audit_day(
         "Submitting balance statements and closing the day. No auditor sees a balance or a total."
     );
     let file = PaymentFile::from_bytes("balances.csv", BALANCES);
-    let results = statement::submit_file(gateways, &file, None, VERDICT_TIMEOUT).await?;
+    let content = statement::read_file(&file, None, None)?;
+    let results = statement::submit_file(gateways, &file, content, VERDICT_TIMEOUT).await?;
     let date = results[0].1.settlement_date;
     Operators::from_cluster(cluster, VERDICT_TIMEOUT).await?.close_day(date).await?;
     let mut report = day::fetch_report(gateways, date, None).await?;

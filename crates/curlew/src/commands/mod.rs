@@ -103,7 +103,7 @@ enum Command {
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
     /// Check a payments or balances file without a cluster and print what it holds
-    Validate(arguments::PaymentFileArguments),
+    Validate(payments::ValidateArguments),
     /// List accepted transactions and their verdicts in ledger order
     Verdicts(verdicts::VerdictArguments),
     /// Print the positions and verdicts of a member's own payments, and submit nothing

@@ -14,7 +14,7 @@ use curlew_formats::{
 use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
-use super::statement::print_balances;
+use super::statement::{DayArguments, print_balances};
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter, to_milliseconds};
 use crate::payment_file::{FileSummary, PaymentFile};
@@ -127,11 +127,20 @@ fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>
     ]
 }
 
-pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> anyhow::Result<()> {
-    let file = arguments.open_file()?;
+#[derive(Args)]
+pub struct ValidateArguments {
+    #[command(flatten)]
+    file: PaymentFileArguments,
+    #[command(flatten)]
+    days: DayArguments,
+}
+
+pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyhow::Result<()> {
+    let (file, days) = (arguments.file.open_file()?, arguments.days.date);
     if is_balance_file(file.open_source()?) {
-        return print_balances(&file, format);
+        return print_balances(&file, days, format);
     }
+    ensure!(days.is_none(), "--date applies to balances, and {} has none", file.path().display());
     let has_references = AtomicBool::new(false);
     let summary = file.check_rows(|record, _| {
         if !record.message_references.is_empty() {

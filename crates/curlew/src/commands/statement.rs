@@ -10,7 +10,7 @@ use curlew_client::api::{
     StatementResult,
 };
 use curlew_client::{Client, ClientError};
-use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, read_balances};
+use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, read_balances};
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use futures::future::try_join_all;
 
@@ -52,6 +52,8 @@ pub struct SubmitArguments {
     /// The member of every camt.053 statement [default: the member of --config]
     #[arg(long, value_name = "NAME", conflicts_with = "member_codes")]
     member: Option<String>,
+    #[command(flatten)]
+    days: DayArguments,
     /// The longest wait for each statement
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
@@ -60,18 +62,34 @@ pub struct SubmitArguments {
     dry_run: bool,
 }
 
+/// The days of a balance file.
+#[derive(Args)]
+pub struct DayArguments {
+    /// The business day of a balance file, or its first and last; a camt.053 needs it if its own dates
+    /// leave the day uncertain
+    #[arg(long, value_name = "DATE[..DATE]")]
+    pub date: Option<DateRange>,
+}
+
 pub async fn run_statement_command(
     command: StatementCommand,
     format: Format,
 ) -> anyhow::Result<()> {
-    let StatementCommand::Submit(SubmitArguments { file, target, member, timeout, dry_run }) =
+    let StatementCommand::Submit(SubmitArguments { file, target, member, days, timeout, dry_run }) =
         command;
     let file = file.open_file()?;
     let gateways = retry_request(timeout, async || target.open_gateways().await).await?;
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
-    let member = member.or(own_name.map(str::to_owned));
+    let content = read_file(&file, member.as_deref().or(own_name), days.date)?;
+    if let Some(member) = member
+        && let Some((line, _)) =
+            (content.rows.iter()).find(|(_, it)| !it.member.eq_ignore_ascii_case(&member))
+    {
+        anyhow::bail!(
+            file.locate_error(*line, format_args!("member: contradicts --member {member}"))
+        );
+    }
     if dry_run {
-        let content = read_file(&file, member)?;
         let sign_check = SignCheck::new(&content);
         let groups = read_groups(&gateways, &file, content, timeout).await?;
         print_checks(&gateways, groups, timeout, format).await?;
@@ -80,7 +98,7 @@ pub async fn run_statement_command(
         }
         return Ok(());
     }
-    let results = submit_file(&gateways, &file, member, timeout).await?;
+    let results = submit_file(&gateways, &file, content, timeout).await?;
     let column_count =
         if format == Format::Csv { RESULT_CSV_COLUMN_COUNT } else { RESULT_COLUMNS.len() };
     let mut writer = RowWriter::open_stdout(format, &RESULT_COLUMNS[..column_count])?;
@@ -113,14 +131,13 @@ pub async fn run_statement_command(
     Ok(())
 }
 
-/// Checks every statement of `file`, submits them, and returns their results in file order.
+/// Checks every statement in the `content` of `file`, submits them, and returns their results in file order.
 pub async fn submit_file(
     gateways: &Gateways,
     file: &PaymentFile,
-    member: Option<String>,
+    mut content: BalanceFile,
     timeout: Duration,
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
-    let mut content = read_file(file, member)?;
     let ambiguous_statements = std::mem::take(&mut content.ambiguous_statements);
     let sign_check = SignCheck::new(&content);
     let groups = read_groups(gateways, file, content, timeout).await?;
@@ -311,8 +328,14 @@ fn group_by_member(
     fail_on_errors(errors).map(|()| groups)
 }
 
-fn read_file(file: &PaymentFile, member: Option<String>) -> anyhow::Result<BalanceFile> {
-    let options = BalanceOptions { member_codes: file.options().member_codes.clone(), member };
+/// Reads the balances of `file`, and prints its warnings.
+pub fn read_file(
+    file: &PaymentFile,
+    member: Option<&str>,
+    days: Option<DateRange>,
+) -> anyhow::Result<BalanceFile> {
+    let (member_codes, member) = (file.options().member_codes.clone(), member.map(str::to_owned));
+    let options = BalanceOptions { member_codes, member, days };
     let content = read_balances(file.open_source()?, &options);
     let content = content.map_err(|error| error.with_path(file.path()))?;
     for warning in &content.warnings {
@@ -323,8 +346,12 @@ fn read_file(file: &PaymentFile, member: Option<String>) -> anyhow::Result<Balan
 
 /// Prints the rows of a balance `file`, with the columns that may hold signs. CSV can be submitted, so it
 /// has combined statements, and every ignored column, since any of them enables the check for signs.
-pub fn print_balances(file: &PaymentFile, format: Format) -> anyhow::Result<()> {
-    let content = read_file(file, None)?;
+pub fn print_balances(
+    file: &PaymentFile,
+    days: Option<DateRange>,
+    format: Format,
+) -> anyhow::Result<()> {
+    let content = read_file(file, None, days)?;
     let (mut columns, mut kept_cells) = (BALANCE_COLUMNS.to_vec(), Vec::new());
     for (index, title) in content.ignored_columns.iter().enumerate() {
         let may_hold_sign = content.type_column_indices.contains(&index)

@@ -65,8 +65,9 @@ pub(super) async fn check_ambiguous_statements(
         };
         if retry_request(timeout, may_include_earlier_date).await? {
             let cause = format!(
-                "Stmt: the statement's period is ambiguous: it disagrees with the totals of {date} and \
-                 may include {earlier_date}; expected FrToDt, or the balances of each day as CSV"
+                "Stmt: the statement's day is not certain: it disagrees with the totals of {date} and \
+                 may include {earlier_date}. Confirm its day with --date {date}, or submit the balances \
+                 of each day as CSV"
             );
             errors.push(file.locate_error(line, cause));
         }

@@ -40,6 +40,9 @@ fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
     assert_eq!(select_columns(&cluster.wait_for_listing(1), &["position"]), [[position]]);
     cluster.run_command("certificate 0").expect_error(&["404"]);
 
+    cluster
+        .run_command("statement submit balances.csv --member m01")
+        .expect_error(&["line 3: member"]);
     cluster.run_command("submit balances.csv").expect_error(&["curlew statement submit"]);
     cluster.write_balances("unknown.csv", &["m01,EUR,2027-01-09,0,0", "m09,EUR,2027-01-09,0,0"]);
     cluster
@@ -55,7 +58,7 @@ fn camt053_is_filed_for_exactly_the_days_that_it_proves_and_the_member_owes() {
         .map(|(member, day)| format!("p{day},{member},m02,D1,C1,5,EUR,2027-01-0{day}"));
     cluster.write_payments("payments.csv", &rows);
     cluster.run_command("submit payments.csv --wait").expect_success();
-    let submit_statement = |opening: (u8, u8), closing: (u8, u8), entry_day: u8| {
+    let submit_statement = |opening: (u8, u8), closing: (u8, u8), entry_day: u8, options: &str| {
         let balances = [("OPBD", opening), ("CLBD", closing)].map(|(code, (day, amount))| {
             format!(
                 "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{amount}</Amt>
@@ -63,19 +66,28 @@ fn camt053_is_filed_for_exactly_the_days_that_it_proves_and_the_member_owes() {
             )
         });
         let text = format!(
-            "<BkToCstmrStmt><Stmt>{}<Ntry><Amt Ccy='EUR'>5</Amt><CdtDbtInd>DBIT</CdtDbtInd>
+            "<BkToCstmrStmt><Stmt><Acct><Id><Othr><Id>1</Id></Othr></Id></Acct>{}
+            <Ntry><Amt Ccy='EUR'>5</Amt><CdtDbtInd>DBIT</CdtDbtInd>
             <Sts>BOOK</Sts><BookgDt><Dt>2027-01-0{entry_day}</Dt></BookgDt></Ntry></Stmt></BkToCstmrStmt>",
             balances.concat()
         );
         cluster.write_file("statement.xml", text);
-        cluster.run_command("statement submit statement.xml --member m01")
+        cluster.run_command(&format!("statement submit statement.xml --member m01 {options}"))
     };
-    let rows = submit_statement((1, 100), (4, 95), 1).expect_rows();
+    submit_statement((1, 100), (4, 95), 1, "")
+        .expect_error(&["2027-01-01 to 2027-01-04", "--date"]);
+    submit_statement((1, 100), (4, 95), 1, "--date 2027-01-05").expect_error(&["contradicts"]);
+    let rows =
+        submit_statement((1, 100), (4, 95), 1, "--date 2027-01-01..2027-01-04").expect_rows();
     assert_eq!(
         json!(select_columns(&rows, &["settlement_date", "discrepancy"])),
         json!([["2027-01-01", "0.00"], ["2027-01-02", "0.00"], ["2027-01-04", "0.00"]])
     );
-    submit_statement((5, 95), (6, 85), 6).expect_error(&["may include 2027-01-05"]);
+    submit_statement((5, 95), (6, 85), 6, "").expect_error(&["may include 2027-01-05", "--date"]);
+    let rows = submit_statement((5, 95), (6, 85), 6, "--date 2027-01-06").expect_rows();
+    assert_eq!(select_columns(&rows, &["settlement_date"]), [["2027-01-06"]]);
+    let validation = cluster.run_offline("validate statement.xml --date 2027-01-05");
+    validation.expect_error(&["contradicts", "2027-01-06"]);
 }
 
 #[test]
