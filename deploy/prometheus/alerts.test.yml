@@ -240,3 +240,16 @@ tests:
           - exp_labels: { severity: warning, instance: faulty }
             exp_annotations:
               summary: 'A ledger node misses its turns as leader.'
+  - interval: 1m
+    input_series:
+      - { series: 'curlew_ledger_height{instance="normal"}', values: 2000+1500x40 }
+      - { series: 'curlew_segment_height{instance="normal"}', values: 1000+1500x40 }
+      - { series: 'curlew_ledger_height{instance="faulty"}', values: 2000+1500x40 }
+      - { series: 'curlew_segment_height{instance="faulty"}', values: 1000x40 }
+    alert_rule_test:
+      - alertname: CurlewSegmentsBehind
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: faulty }
+            exp_annotations:
+              summary: 'The ledger certifies no segments, so it prunes no blocks. The log of faulty or another ledger node has the cause.'

@@ -20,6 +20,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} gets no blocks. It is cut off, or the ledger has no quorum.'
+      - alert: CurlewSegmentsBehind
+        expr: curlew_ledger_height - curlew_segment_height > 4096
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: 'The ledger certifies no segments, so it prunes no blocks. The log of {{ $labels.instance }} or another ledger node has the cause.'
       - alert: CurlewProtocolMismatch
         expr: increase(curlew_transport_protocol_mismatches_total[5m]) > 0
         for: 5m

@@ -3,6 +3,8 @@
 //! Segments keep a tally for each full range of positions, and their sum. A tally also counts each
 //! auditor's payments. No payment has two holders in one firm, so that gives the exact counts after the
 //! loss of any auditors of one firm. Only ranges with holders lost in several firms need a scan.
+//!
+//! One event can change every range, so a segment recounts a bounded number and lists the rest as stale.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,10 +15,15 @@ use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::{AuditorId, Network};
 use curlew_segments::{History, Key, TreeWriter};
 use itertools::Itertools;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::holders::{HolderHistogram, HolderReader, LossRecord, MovedRanges, RANGE_LENGTH};
 use crate::index::{Index, Table};
+
+/// A recount takes about 26 ms, and blocks are at least 40 ms apart, so recounts take at most a third of a
+/// thread. All ledger nodes must use the same value.
+const BLOCKS_PER_RECOUNT: u64 = 2;
 
 /// The value of [`Key::RangeHolders`].
 #[derive(Default, Serialize, Deserialize)]
@@ -42,6 +49,41 @@ struct TotalTally {
 
 impl Stored<'_> for TotalTally {
     const FORMAT_VERSION: u8 = 1;
+}
+
+/// The value of [`Key::StaleHolders`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct StaleRanges {
+    /// The ranges that have changed since their tally. The total still includes those tallies.
+    indices: RangeSet<u64>,
+    /// Where the next recount starts, so that repeated reports on the first ranges starve no later one.
+    next_index: u64,
+}
+
+impl Stored<'_> for StaleRanges {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl StaleRanges {
+    fn add_indices(&mut self, indices: Range<u64>) {
+        if !indices.is_empty() {
+            self.indices.insert(indices);
+        }
+    }
+
+    /// Removes and returns the next `limit` indices, in ascending order.
+    fn take_indices(&mut self, limit: usize) -> BTreeSet<u64> {
+        let list_within = |bounds: Range<u64>| {
+            let clamp = move |it: &Range<u64>| it.start.max(bounds.start)..it.end.min(bounds.end);
+            self.indices.iter().flat_map(clamp)
+        };
+        let cyclic = list_within(self.next_index..u64::MAX).chain(list_within(0..self.next_index));
+        let taken = cyclic.take(limit).collect_vec();
+        taken.iter().for_each(|&index| self.indices.remove(index..index + 1));
+        let last = taken.last().filter(|_| !self.indices.is_empty());
+        self.next_index = last.map_or(0, |index| index + 1);
+        BTreeSet::from_iter(taken)
+    }
 }
 
 pub(crate) fn combine_histograms(
@@ -105,45 +147,72 @@ impl HolderReader<'_> {
         Ok(Tally { payments, by_holder })
     }
 
-    /// Returns the total of `history` without the ranges that later blocks have changed, and those.
-    fn read_unchanged_total(&self, history: &History) -> io::Result<(TotalTally, BTreeSet<u64>)> {
-        let mut total: TotalTally = history.get_value(Key::TotalHolders)?.unwrap_or_default();
+    /// Adds to `stale` the ranges of `total` that the blocks after `history` have changed.
+    fn add_changed_ranges(
+        &self,
+        history: &History,
+        total: &TotalTally,
+        stale: &mut StaleRanges,
+    ) -> io::Result<()> {
         let later_heights = history.header.last_height + 1..u64::MAX;
         let corrupt = (self.losses.iter())
             .filter(|loss| !loss.is_total() && later_heights.contains(&loss.height))
             .map(|loss| loss.positions.clone());
         let expired = total.retained_start..self.retained_start;
-        let list_ranges = |positions: Range<u64>| {
-            positions.start / RANGE_LENGTH
-                ..positions.end.div_ceil(RANGE_LENGTH).min(total.range_count)
-        };
-        let mut changed: BTreeSet<_> =
-            corrupt.chain([expired]).filter(|it| !it.is_empty()).flat_map(list_ranges).collect();
+        for positions in corrupt.chain([expired]).filter(|it| !it.is_empty()) {
+            let end = positions.end.div_ceil(RANGE_LENGTH).min(total.range_count);
+            stale.add_indices(positions.start / RANGE_LENGTH..end);
+        }
         let first_key = later_heights.start.to_be_bytes();
         let written_off = (self.index.scan_rows(Table::WrittenOffRanges, &first_key))
             .filter(|_| self.network.protocol().has_extended_write_offs);
         for moved in self.index.scan_rows(Table::MovedRanges, &first_key).chain(written_off) {
             let MovedRanges(moved) = moved?;
-            changed.extend(moved.into_iter().filter(|&index| index < total.range_count));
+            for index in moved.into_iter().filter(|&index| index < total.range_count) {
+                stale.add_indices(index..index + 1);
+            }
         }
-        for &index in &changed {
-            total.sum.combine(&history.require_value(Key::RangeHolders(index))?, u64::strict_sub);
-        }
-        Ok((total, changed))
+        Ok(())
     }
 }
 
-/// Updates the tallies of `base` to the state of `index`, whose batches below `closed_end` are closed.
+impl TotalTally {
+    fn subtract_ranges(&mut self, history: &History, indices: &BTreeSet<u64>) -> io::Result<()> {
+        for &index in indices {
+            self.sum.combine(&history.require_value(Key::RangeHolders(index))?, u64::strict_sub);
+        }
+        Ok(())
+    }
+}
+
+fn read_certified_total(history: &History) -> io::Result<(TotalTally, StaleRanges)> {
+    let total = history.get_value(Key::TotalHolders)?.unwrap_or_default();
+    Ok((total, history.get_value(Key::StaleHolders)?.unwrap_or_default()))
+}
+
+/// Updates the tallies of `base` to the state of `index`, which has `block_count` further blocks and whose
+/// batches below `closed_end` are closed.
 pub(crate) fn write_holder_counts(
     index: &Index,
     base: Option<&History>,
     network: &Network,
+    block_count: u64,
     closed_end: u64,
     writer: &mut TreeWriter,
 ) -> io::Result<()> {
     let mut reader = HolderReader::new(index, network, &BTreeSet::new())?;
-    let unchanged = base.map(|history| reader.read_unchanged_total(history)).transpose()?;
-    let (mut total, mut changed) = unchanged.unwrap_or_default();
+    let (mut total, mut stale) = base.map(read_certified_total).transpose()?.unwrap_or_default();
+    let mut changed = BTreeSet::new();
+    if let Some(history) = base {
+        let (certified_stale, protocol) = (stale.clone(), network.protocol());
+        reader.add_changed_ranges(history, &total, &mut stale)?;
+        let limit = protocol.min_recounted_range_count.max(block_count / BLOCKS_PER_RECOUNT);
+        changed = stale.take_indices(limit as usize);
+        total.subtract_ranges(history, &changed)?;
+        if stale != certified_stale {
+            writer.insert(Key::StaleHolders, stale.to_stored());
+        }
+    }
     changed.extend(total.range_count..closed_end / RANGE_LENGTH);
     for &range_index in &changed {
         let tally = reader.tally_range(range_index)?;
@@ -164,7 +233,10 @@ pub(crate) fn read_holder_counts(
     reader: &HolderReader<'_>,
     history: &History,
 ) -> io::Result<(HolderHistogram, Vec<Range<u64>>)> {
-    let (total, mut uncounted) = reader.read_unchanged_total(history)?;
+    let (mut total, mut stale) = read_certified_total(history)?;
+    reader.add_changed_ranges(history, &total, &mut stale)?;
+    let mut uncounted = BTreeSet::from_iter(stale.indices.into_iter().flatten());
+    total.subtract_ranges(history, &uncounted)?;
     let loss_heights = reader.list_loss_heights();
     let mut counts = HolderHistogram::default();
     if let Some(payments) = total.sum.apply_losses(reader.network, &loss_heights) {

@@ -157,7 +157,8 @@ impl Replay {
     ) -> io::Result<Vec<BatchRecord>> {
         let open_positions = self.index_writer.find_open_positions(0..next_position);
         let closed_end = open_positions.map_or(next_position, |open| open.start);
-        write_holder_counts(self.index(), self.base(), network, closed_end, writer)?;
+        let block_count = self.height() - self.base().map_or(0, |it| it.header.last_height);
+        write_holder_counts(self.index(), self.base(), network, block_count, closed_end, writer)?;
         let mut batches = Vec::<BatchRecord>::new();
         for ((table, key), value) in std::mem::take(&mut *self.store.lock_rows()) {
             match RowKind::from_key(table, &key) {

@@ -243,7 +243,7 @@ pub enum Message<'a> {
         /// The reply.
         reply: SegmentReply,
     },
-    /// From a ledger node: the next block of the subscription is below the floor of this unverified
+    /// From a ledger node: a requested block, such as the next of a subscription, is below the floor of this unverified
     /// event, which certified the latest segment.
     Pruned(Box<CertifiedEvent>),
     /// From a ledger node to an auditor: asks it to endorse its votes in the segment with this index.

@@ -87,6 +87,12 @@ define_protocol_config! {
     /// A ledger node signs entries with its running key until the next epoch starts.
     keeps_ledger_key_until_epoch: bool = false, V3 => true;
 
+    // Segments.
+
+    /// The changed ranges whose holders even a short segment may recount. Earlier releases had no bound,
+    /// so the first value affects only segments that they took minutes to build, or could not build.
+    min_recounted_range_count: u64 = 1024, V4 => 4;
+
     // Batches.
 
     /// The draw requires all 7 seats, and motions keep a firm that can substitute.

@@ -27,6 +27,8 @@ pub enum Key<'a> {
     RangeHolders(u64),
     /// The sum of the holder counts of all ranges.
     TotalHolders,
+    /// The ranges whose holder counts await a recount.
+    StaleHolders,
     /// The state of the index after the last block, apart from its rows.
     Summary,
     /// The [`MemberLog`](crate::MemberLog) of a member.
@@ -49,6 +51,7 @@ impl Key<'_> {
             Self::TotalHolders => (9, 0),
             Self::Summary => (10, 0),
             Self::MemberLog(member) => (11, member.0.into()),
+            Self::StaleHolders => (12, 0),
         };
         [&[prefix][..], &number.to_be_bytes()].concat()
     }

@@ -148,7 +148,6 @@ fn known_issue_breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
 
 /// Three ledger nodes lie, and blocks are pruned after 1 s.
 #[test]
-#[should_panic(expected = "is not ready")]
-fn known_issue_replica_becomes_ready_with_lying_ledger_nodes_and_pruning() {
+fn replica_becomes_ready_with_lying_ledger_nodes_and_pruning() {
     assert_eq!(curlew_sim::run_pruned_seed(151_411).violations, []);
 }

@@ -9,6 +9,7 @@ use curlew_messages::block::{
 };
 use curlew_messages::maintenance::reshare::{Commit, ReshareEvent};
 use curlew_messages::maintenance::{DiskFinding, DiskReport, JobId, MaintenanceEvent};
+use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::roster::RosterChange;
 use curlew_messages::segment::{BatchResult, BlobId, Floor, SegmentHeader};
 use curlew_rules::MemberId;
@@ -220,4 +221,37 @@ fn count_reads_no_further_blobs_for_a_longer_history() {
         harness.check_counts(&[3])
     });
     assert!(long <= short, "{long} reads, expected at most {short}");
+}
+
+#[test]
+fn repeated_reports_on_all_positions_cost_each_segment_a_bounded_recount() {
+    let mut harness = Harness::new();
+    let start =
+        RosterChange::StartProtocolVersion { version: ProtocolVersion::V4, first_position: 1 };
+    harness.network = harness.network.apply_changes(&[start]).unwrap();
+    harness.add_batches(10 * 132);
+    harness.finish_segment();
+    let read_tallies = |harness: &Harness| {
+        let history = harness.segmented.base().unwrap();
+        Vec::from_iter((0..10).map(|it| history.get_bytes(Key::RangeHolders(it)).unwrap()))
+    };
+    let mut recounts = Vec::new();
+    // Each report is of another auditor, so it changes every tally.
+    for auditor in [Some(0), Some(1), Some(2), None, None, None] {
+        let (height, previous) = (harness.reference.height() + 1, read_tallies(&harness));
+        let create_report = |auditor| {
+            let finding = DiskFinding::Corruption(1..TOTALS_START);
+            let report = DiskReport { auditor, nonce: Default::default(), height, finding };
+            Event::Maintenance(MaintenanceEvent::DiskRecorded(report).into())
+        };
+        harness.apply_events(Vec::from_iter(auditor.map(AuditorId).map(create_report)));
+        harness.finish_segment();
+        harness.check_counts(&[]);
+        harness.check_counts(&[4, 5]);
+        let tallies = read_tallies(&harness);
+        recounts.push((0..10).filter(|&index| tallies[index] != previous[index]).collect_vec());
+    }
+    let expected: [&[usize]; 6] =
+        [&[0, 1, 2, 3], &[4, 5, 6, 7], &[0, 1, 8, 9], &[2, 3, 4, 5], &[6, 7], &[]];
+    assert_eq!(recounts, expected);
 }

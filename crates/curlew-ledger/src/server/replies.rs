@@ -13,6 +13,7 @@ use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
 use curlew_messages::{IndexSet, NodeId, codec};
 
+use super::segments::create_pruned_reply;
 use super::{Archive, Host};
 
 /// A reply with this many bytes of results gets no further block.
@@ -28,7 +29,11 @@ pub(super) async fn read_own_entries(
     height: u64,
     indices: Vec<u32>,
 ) -> Option<Bytes> {
-    let block_entries = archive.read_entries(height).await?;
+    // A process that waits for these entries reads no further block, so its feed would not tell it.
+    let Some(block_entries) = archive.read_entries(height).await else {
+        let is_pruned = height < archive.segments().get_floor().height;
+        return if is_pruned { create_pruned_reply(&*archive).await } else { None };
+    };
     let select_entry = |index: u32| {
         let bytes = block_entries.get(index as usize)?;
         let author = codec::decode::<Entry>(bytes).ok()?.body.author();

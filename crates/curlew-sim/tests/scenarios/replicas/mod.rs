@@ -2,6 +2,7 @@
 
 mod advices;
 mod failover;
+mod records;
 mod requests;
 mod stale_owners;
 
