@@ -1,7 +1,7 @@
 # Review of the tests that changed with the fixes
 
 A model that wrote none of the changes compared each test with its earlier form. The review covers those that
-[the earlier one](bug-weakened-tests.md) left unread, and every change of an existing test from 0586695 to b248264.
+[the earlier one](bugs/0.3.0/weakened-tests.md) left unread, and every change of an existing test from 0586695 to b248264.
 
 | test | was the old check wrong? | judgement |
 | --- | --- | --- |
@@ -61,7 +61,7 @@ timing the member drain and the later report of `accepted` alter. It ran none.
 | the seeds' removal of a member | No. | **Weaker.** Their submission after the removal now lies within the drain, so it no longer meets the policy that ends the eligibility. The result of `wait_for_member_drains` is ignored. They should assert it, and submit a payment afterwards. |
 | `refuse_before_removal`, `removal_of_its_counterparty_frees_the_id_...` | No. | **Weaker**, although the drain did not change their text. They now end within it, so they no longer reach the rule for an ineligible member. Each should also run with `complete_removal`. |
 | the fault scenario `few-holders` | No. | **Weaker**, although unchanged. It lists the accepted payments 700 ms after the first, and one without a verdict is now reported about that late. It still fails if none with 3 holders is listed. It should wait longer. |
-| `liar_gets_few_repairs_started_...` | Yes. Its 8 records a minute [contradict true holder counts](bug-repeated-loss-recorded-late.md). | Weaker by necessity: it allows 121, which is exactly the ledger's limit. The bound of 7 repairs is as strict. |
+| `liar_gets_few_repairs_started_...` | Yes. Its 8 records a minute [contradict true holder counts](bugs/0.3.0/repeated-loss-recorded-late.md). | Weaker by necessity: it allows 121, which is exactly the ledger's limit. The bound of 7 repairs is as strict. |
 | `delayed_statement_does_not_replace_balances_...`, `delayed_statement_with_the_as_of_...` | They predate the distinction between the two rejections. | As strict for a delayed copy, which still gets one exact rejection. Only a call that is still waiting retries it, and that overlaps the repetition. `client_retries_an_outdated_statement_only_while_...` covers the client. |
 | `final_facts.rs` | Its premise ended: an export has no re-audit certificate. | Narrower: it requires a valid certificate, and no longer its `pass`. `reaudit.rs` verifies a re-audit certificate and its verdict. |
 | seed 92957, an expected failure | It depended on one run. | As strict. `checkpoint::corruption` scripts its cause, was an expected failure before the fix, and also bounds the failed attempts. |

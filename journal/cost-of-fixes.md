@@ -8,7 +8,7 @@ A [second measurement](#second-measurement-663a94b3) covers the later fixes up t
 - **The p50 to the verdict rose from 82 to 106 ms** (medians of 3 runs), and it rose in every pair of runs. The mean of the
   `audit` stage rose from 23 to 48 ms.
 - **A new cluster starts more slowly.** Its first 5 s of load had a p99 of 1,877 to 2,560 ms, against 110 to 907 ms before.
-  The likely cause, which no run has isolated, is that ledger nodes [admit no submission until they know the time](bug-time-after-stall.md).
+  The likely cause, which no run has isolated, is that ledger nodes [admit no submission until they know the time](bugs/0.3.0/time-after-stall.md).
 - The median p99 rose from 190 to 217 ms, and CPU per payment from 883 to 944 µs (7%). Both medians lie inside the range
   of 1e45bee, so three runs do not establish these differences. Both figures rose in the two pairs with little vCPU wait, and
   fell in the first pair.

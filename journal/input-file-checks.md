@@ -7,7 +7,7 @@ Every case of these exits with 0, unchanged: `input_misreads.py`, `repro_iso2002
 `padded_payment_id_accepted_twice.py`, `reread_payment_accepted_twice.py`, `former_id_check_times_out.py`, `plain_list_lines_list_nobody.py` and
 `weekend_statement_replaces_friday.py`.
 
-Two cannot. Their setup replaces the cluster's list of one party without confirming its removal, which [the fix](bug-unconfirmed-delisting.md) must refuse.
+Two cannot. Their setup replaces the cluster's list of one party without confirming its removal, which [the fix](bugs/0.3.0/unconfirmed-delisting.md) must refuse.
 
 | script | unchanged | replacement, which exits with 0 |
 | --- | --- | --- |
@@ -36,7 +36,7 @@ Two cannot. Their setup replaces the cluster's list of one party without confirm
 | --- | --- |
 | read as the original | 1,103 |
 | refused by release 0.2.0 too, as is their original | 330 |
-| UTF-8 that declares GBK or Shift_JIS, with [a second reading](bug-declared-encoding.md) in `address_lines` | 16 |
+| UTF-8 that declares GBK or Shift_JIS, with [a second reading](bugs/0.3.0/declared-encoding.md) in `address_lines` | 16 |
 | newly refused | 0 |
 
 ## Rates
@@ -52,4 +52,4 @@ Every recall figure of [the experiment](../experiments/name-variants/README.md) 
 | held-out persons | 18,057 | 8 | 9 |
 | frequent names | 102,000 | 244 | 245 |
 
-Plain lists have [a larger rise](bug-one-word-list-entries.md).
+Plain lists have [a larger rise](bugs/0.3.0/one-word-list-entries.md).

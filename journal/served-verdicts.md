@@ -1,6 +1,6 @@
 # Served verdicts after a restart
 
-This choice broke the promise of final verdicts, and [was replaced](bug-served-verdict-not-final.md).
+This choice broke the promise of final verdicts, and [was replaced](bugs/0.3.0/served-verdict-not-final.md).
 
 ## Problem
 

@@ -8,7 +8,7 @@ The 92 runs of 72 scripts exited with 0, those below after a change of their set
 | script | why it cannot run unchanged | changed setup | tests that replace it |
 | --- | --- | --- | --- |
 | `repro_lost_totals_block_every_close` | It never closes the earlier date, for which a close now waits. | Closes that date first, within the same timeout. | `dates_close_after_lost_totals_are_written_off` also erases 4 of 7 disks and closes a date paid after the loss. It checks the marks too. |
-| `repro_k5_incomplete_inputs` | Its first update drops a listed party without [a confirmation](bug-unconfirmed-delisting.md). | Starts with an empty list, and confirms nothing. | `each_removed_key_needs_a_confirmation` and `end_to_end policy` require a refusal for 1 missing key, where the script drops 1,900 or 2,000. `two_business_days_are_never_read_as_one` has both of its statements. |
+| `repro_k5_incomplete_inputs` | Its first update drops a listed party without [a confirmation](bugs/0.3.0/unconfirmed-delisting.md). | Starts with an empty list, and confirms nothing. | `each_removed_key_needs_a_confirmation` and `end_to_end policy` require a refusal for 1 missing key, where the script drops 1,900 or 2,000. `two_business_days_are_never_read_as_one` has both of its statements. |
 | `repro_sanctions_lists` | The same. | The same. | See [input file checks](input-file-checks.md). |
 
 Seven scripts replace a list only to cause a policy change. Unchanged, they stop in their setup or can pass on a refusal, so `--allow-removal 10` was added to each

@@ -64,4 +64,4 @@ its terms, and the dates whose close waits.
 ## Limit
 
 A network that keeps running jobs cannot upgrade, because their steps have changed and cannot be replayed. The ledger nodes refuse it
-without a write. [A checkpoint that keeps failing](bug-stuck-checkpoint-upgrade.md) has since become an exception.
+without a write. [A checkpoint that keeps failing](bugs/0.3.0/stuck-checkpoint-upgrade.md) has since become an exception.

@@ -21,7 +21,7 @@ use super::advice_log::{AdviceLog, StoredCounters};
 use super::driver::{Driver, DriverHandle};
 use super::storage::Storage;
 
-/// An acceptance waits for the next counter. See journal/bug-reverted-advice-log.md.
+/// An acceptance waits for the next counter. See journal/bugs/0.3.0/reverted-advice-log.md.
 const COUNTER_INTERVAL: Duration = Duration::from_millis(100);
 /// More than are sent within the timeout of one.
 const MAX_PENDING_COUNTER_COUNT: usize = 64;
