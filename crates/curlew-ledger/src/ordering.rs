@@ -49,7 +49,7 @@ impl Ledger {
         let now_ms = self.state.now.time_ms;
         submissions.retain(|(_, submission)| {
             submission.policy_version == version
-                && self.get_member(submission.member).admit(now_ms, submission)
+                && self.state.members[usize::from(submission.member.0)].admit(now_ms, submission)
         });
         let joined = join_submissions(submissions);
         let transaction_count = joined.iter().map(|batch| batch.records.len()).sum();

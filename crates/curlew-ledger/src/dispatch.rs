@@ -1,0 +1,128 @@
+//! The first half of a block's execution: authenticates its entries, and hands each to its part of the state.
+
+use bytes::Bytes;
+use curlew_messages::activation::Activation;
+use curlew_messages::block::Event;
+use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
+use curlew_messages::liveness::LivenessReport;
+use curlew_messages::maintenance::Proposal;
+use curlew_messages::witness::Seal;
+use curlew_messages::{Network, ProtocolVersion};
+
+use crate::Ledger;
+use crate::maintenance::MaintenanceEntries;
+use crate::parallel::map_items;
+use crate::reports::ReportedBatches;
+
+/// The entries whose signatures are verified together. A larger batch saves little more.
+const SIGNATURE_BATCH_SIZE: usize = 128;
+
+/// What the entries of a block leave for the advance of the state.
+#[derive(Default)]
+pub(crate) struct DispatchedEntries {
+    pub(crate) events: Vec<Event>,
+    /// Each with the index of its entry.
+    pub(crate) submissions: Vec<(u32, Submission)>,
+    pub(crate) liveness_reports: Vec<LivenessReport>,
+    pub(crate) activations: Vec<(ProtocolVersion, Activation)>,
+    pub(crate) reported: ReportedBatches,
+    pub(crate) maintenance: MaintenanceEntries,
+}
+
+impl DispatchedEntries {
+    fn new(network: &Network) -> Self {
+        Self { reported: ReportedBatches::new(network), ..Self::default() }
+    }
+}
+
+impl Ledger {
+    /// Authenticates the `entries` of a block that may be executed next. It changes no result: it
+    /// lets most of the execution's time overlap with the votes on the block.
+    pub fn prepare(&mut self, entries: &[Bytes]) {
+        if self.prepared.iter().map(|(bytes, _)| bytes).eq(entries) {
+            return;
+        }
+        let groups = Vec::from_iter(entries.chunks(SIGNATURE_BATCH_SIZE));
+        let byte_count: usize = entries.iter().map(Bytes::len).sum();
+        let bodies = map_items(&groups, byte_count / size_of::<TransactionRecord>(), |group| {
+            Entry::authenticate_all(&self.network, group)
+        });
+        self.prepared = entries.iter().cloned().zip(bodies.into_iter().flatten()).collect();
+    }
+
+    pub(crate) fn dispatch_entries(&mut self, entries: &[Bytes]) -> DispatchedEntries {
+        self.prepare(entries);
+        for body in self.prepared.iter().filter_map(|(_, body)| body.as_ref()) {
+            self.state.suspensions.apply_version_1_entry(body, self.state.now);
+        }
+        let mut output = DispatchedEntries::new(&self.network);
+        for (entry_index, (_, body)) in (0..).zip(std::mem::take(&mut self.prepared)) {
+            if let Some(body) = body {
+                self.dispatch_entry(entry_index, body, &mut output);
+            }
+        }
+        output
+    }
+
+    fn dispatch_entry(
+        &mut self,
+        entry_index: u32,
+        body: EntryBody,
+        output: &mut DispatchedEntries,
+    ) {
+        let DispatchedEntries { events, reported, maintenance, .. } = output;
+        let (state, network, protocol) = (&mut self.state, &self.network, self.network.protocol());
+        match body {
+            EntryBody::SessionOpening(opening) => {
+                let member = &mut state.members[usize::from(opening.member.0)];
+                let is_opened = member.open_session(opening.session);
+                events.extend(is_opened.then_some(Event::SessionOpened(opening)));
+            }
+            EntryBody::ShardClaim(claim) => events.extend(state.apply_claim(claim)),
+            EntryBody::Submission(submission) => output.submissions.push((entry_index, submission)),
+            EntryBody::Report(report) => self.apply_report(&report, reported),
+            EntryBody::RelayedVote(signed) => self.apply_relayed_vote(&signed, reported),
+            EntryBody::SubstituteReport(report) => self.apply_attestations(&report, reported),
+            EntryBody::Seal(Seal { firm, batches }) => {
+                for batch in batches {
+                    state.batches.entry(batch).and_modify(|batch| batch.apply_seal(firm));
+                }
+            }
+            EntryBody::ReceiptReport(report) => {
+                if reported.has_capacity(report.batch)
+                    && state.apply_receipt_report(network, &report)
+                {
+                    reported.add_batch(report.batch, &state.batches[&report.batch]);
+                }
+            }
+            EntryBody::PolicyProposal(proposal) => {
+                state.governance.apply_proposal(network, state.now, proposal);
+            }
+            EntryBody::DiskReport(report) => maintenance.disk_reports.push(report),
+            EntryBody::Liveness(report) => output.liveness_reports.push(report),
+            EntryBody::Post(post) => maintenance.posts.push(post),
+            EntryBody::ApprovalRequest(request) => match &request.proposal {
+                _ if !protocol.has_approval_requests => {}
+                Proposal::Motion(_) => maintenance.requests.push(request),
+                Proposal::Policy(parts) => {
+                    state.governance.apply_request(network, state.now, &request, parts);
+                }
+            },
+            EntryBody::Approval(approval) if protocol.has_approval_requests => {
+                maintenance.requests.push(approval.into());
+            }
+            EntryBody::Approval(approval) => maintenance.approvals.push(approval),
+            EntryBody::Time(attestation) => maintenance.times.push(attestation.into()),
+            EntryBody::ClockReading(reading) => {
+                maintenance.times.extend(protocol.has_clock_readings.then_some(reading));
+            }
+            EntryBody::SegmentReport(report) => state.segments.apply_report(*report),
+            EntryBody::HistoryReport(report) => {
+                state.maintenance.history_queries.apply_report(network, report)
+            }
+            EntryBody::ActivationV3(it) => output.activations.push((ProtocolVersion::V3, it)),
+            EntryBody::Activation(version, it) => output.activations.push((version, it)),
+            EntryBody::CutOffV1(..) => {}
+        }
+    }
+}
