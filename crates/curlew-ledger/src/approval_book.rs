@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 
 const DAY_MS: u64 = 24 * 3_600_000;
-/// How long an approval counts. Like all periods here, it is in confirmed ledger time.
-const APPROVAL_LIFETIME_MS: u64 = 7 * DAY_MS;
 /// How long a command is taken for a repetition of an equal one.
 pub const REPETITION_PERIOD_MS: u64 = 30 * DAY_MS;
 /// The limits of one firm's pending approvals.
@@ -287,7 +285,8 @@ impl<C: Serialize> ApprovalBook<C> {
             let has_current_key =
                 network.is_current(operator) && network.get_public_key(operator) == Some(state.key);
             let is_expired = |pending: &mut PendingApproval<C>| {
-                !has_current_key || now.confirmed_ms - pending.time_ms > APPROVAL_LIFETIME_MS
+                !has_current_key
+                    || now.confirmed_ms - pending.time_ms > network.protocol().approval_lifetime_ms
             };
             for pending in state.pending.extract_if(.., is_expired) {
                 self.receipts.add_receipt(firm, pending.run_id, ApprovalOutcome::Expired);

@@ -20,9 +20,6 @@ const OVERDUE_TIMEOUT_DIVISOR: u64 = 8;
 const DELAY_FACTOR: u64 = 3;
 /// A [`ReceiptReport`] counts after this many times the acceptance timeout.
 const RECEIPT_TIMEOUT_FACTOR: u64 = 2;
-/// How much longer a transaction with fewer than 4 holders waits for the seals of absent witnesses. Listings
-/// end at it meanwhile, so this must leave later verdicts within their 60 s.
-const SEAL_TIMEOUT_MS: u64 = 20_000;
 
 impl State {
     /// Applies `report` if the other witnesses have had the time to seal its batch. Their seals would
@@ -39,7 +36,10 @@ impl State {
             let min_age_ms = RECEIPT_TIMEOUT_FACTOR * timeout_ms;
             network.protocol().has_receipt_reports
                 && age_ms >= min_age_ms
-                && batch.apply_receipt_report(report, age_ms >= min_age_ms + SEAL_TIMEOUT_MS)
+                && batch.apply_receipt_report(
+                    report,
+                    age_ms >= min_age_ms + network.protocol().seal_timeout_ms,
+                )
         })
     }
 

@@ -95,6 +95,9 @@ define_protocol_config! {
 
     // Batches.
 
+    /// How much longer a transaction with fewer than 4 holders waits for the seals of absent witnesses. Listings
+    /// end at it meanwhile, so this must leave later verdicts within their 60 s.
+    seal_timeout_ms: u64 = 20_000;
     /// The draw requires all 7 seats, and motions keep a firm that can substitute.
     has_substitutes: bool = false, V3 => true;
     /// Witnesses' receipt reports close a batch, and relayed votes and barred batches advance it.
@@ -102,6 +105,10 @@ define_protocol_config! {
 
     // Policies and motions.
 
+    /// How long an approval counts, in confirmed ledger time.
+    approval_lifetime_ms: u64 = 7 * 24 * 3_600_000;
+    /// How long after its end a refresh is the one that a firm means if it has not seen it.
+    late_refresh_period_ms: u64 = 24 * 3_600_000;
     /// Firms approve motions and policies with `ApprovalRequest` entries, which get receipts.
     has_approval_requests: bool = false, V3 => true;
 
@@ -121,6 +128,20 @@ define_protocol_config! {
 
     // Days and checkpoints.
 
+    /// How long the rest of a committee has to post after the first abort or the sixth vote.
+    checkpoint_last_post_timeout_ms: u64 = 1000;
+    /// How long a step waits for slow auditors in a congested network, where a retry only adds load.
+    checkpoint_congested_timeout_ms: u64 = 60_000;
+    /// An unresponsive committee member delays the first attempt by this much, and each later one by 1 s more.
+    checkpoint_receive_timeout_ms: u64 = 5000;
+    /// Replaces `checkpoint_receive_timeout_ms` in a congested network.
+    checkpoint_congested_receive_timeout_ms: u64 = 15_000;
+    /// The limit to which further attempts raise the receive timeout.
+    checkpoint_max_receive_timeout_ms: u64 = 60_000;
+    /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
+    checkpoint_repair_timeout_ms: u64 = 60_000;
+    /// The time between two censuses. It exceeds two retransmissions of a holder's answers and votes.
+    census_interval_ms: u64 = 10_000;
     /// `ClockReading` entries attest the time.
     has_clock_readings: bool = false, V3 => true;
     /// Dates close in ascending order.
@@ -132,6 +153,14 @@ define_protocol_config! {
 
     // Resharing.
 
+    /// Each failed job moves its campaign back by this much in the queue of starved campaigns.
+    failed_job_penalty_ms: u64 = 30_000;
+    /// The limit of the sum of a campaign's penalties.
+    max_campaign_penalty_ms: u64 = 600_000;
+    /// A campaign that has had no job for this long is starved, and goes first whatever its priority.
+    starvation_timeout_ms: u64 = 30_000;
+    /// Missing seats are collected for this long, so that an outage starts few campaigns.
+    missing_seat_delay_ms: u64 = 5000;
     /// Reports of inconsistent holders, failed tags and broken links feed the fault table.
     attributes_job_faults: bool = false, V3 => true;
     /// Campaigns are queued by failures and age, and jobs are sized and timed for their receivers.
@@ -141,6 +170,14 @@ define_protocol_config! {
 
     // Re-audits.
 
+    /// The wait for votes. It exceeds the deadlines of all rounds of the authentication and of one circuit.
+    reaudit_vote_timeout_ms: u64 = 45_000;
+    /// A resharing that takes longer is cancelled, so that the rows that it moved get their verdicts.
+    reaudit_repair_timeout_ms: u64 = 120_000;
+    /// Only itemized jobs attribute faults, so all jobs are itemized for this long after a summary fails.
+    reaudit_itemized_period_ms: u64 = 120_000;
+    /// After preemptions for this long, in which no job has run to its end, a retry keeps its lock.
+    reaudit_max_preemption_period_ms: u64 = 120_000;
     /// A re-audit records its stranded and expired payments, and holds back the end of retention.
     tracks_reaudit_gaps: bool = false, V3 => true;
     /// A re-audit yields to a checkpoint's repair, and does not wait for unresponsive auditors.

@@ -19,10 +19,6 @@ use crate::maintenance::faults::{CommitteeKind, Conflict, Role};
 use crate::maintenance::reshare::Resharing;
 use crate::maintenance::round::{MAX_LYING_FIRM_COUNT, Round, count_firms};
 
-/// How long the rest of a committee has to post after the first abort or the sixth vote.
-const LAST_POST_TIMEOUT_MS: u64 = 1000;
-/// How long a step waits for slow auditors in a congested network, where a retry only adds load.
-const CONGESTED_TIMEOUT_MS: u64 = 60_000;
 /// The readiness rounds that more firms than can lie must miss before an attempt goes on without them.
 const READINESS_ROUND_COUNT: u32 = 3;
 /// The rows that each add 1 ms to the timeout of a step that scans them, and to a paced scan.
@@ -76,7 +72,7 @@ pub(super) struct Attempt {
     pub(super) selection: Option<Selection>,
     /// The auditors that were ready and are not participants.
     pub(super) excluded_dealers: Vec<AuditorId>,
-    /// The participants that posted their dealing [`LAST_POST_TIMEOUT_MS`] or more after the majority.
+    /// The participants that posted their dealing `checkpoint_last_post_timeout_ms` or more after the majority.
     late_dealers: Vec<AuditorId>,
     pub(super) draw_height: u64,
     draw_beacon: Option<Digest>,
@@ -106,7 +102,8 @@ impl JobProtocol for Attempt {
             }
             (Step::Dealing(round), CheckpointPost::Dealt(missing_holders)) => {
                 if round.is_awaited(auditor)
-                    && round.get_straggler_delay_ms(now) >= LAST_POST_TIMEOUT_MS
+                    && round.get_straggler_delay_ms(now)
+                        >= context.network.protocol().checkpoint_last_post_timeout_ms
                 {
                     self.late_dealers.push(auditor);
                 }
@@ -160,8 +157,9 @@ impl JobProtocol for Attempt {
         if self.is_delayed_by_congestion(context, job) {
             return None;
         }
-        let is_overdue =
-            self.decided_ms.is_some_and(|time_ms| now.time_ms - time_ms >= LAST_POST_TIMEOUT_MS);
+        let is_overdue = self.decided_ms.is_some_and(|time_ms| {
+            now.time_ms - time_ms >= context.network.protocol().checkpoint_last_post_timeout_ms
+        });
         let (event, step) = match &self.step {
             Step::AwaitingReadiness(round) if round.is_closed(context) => {
                 let Some(selection) = self.close_readiness_round(context, job.id, round) else {
@@ -269,7 +267,8 @@ impl Attempt {
     fn is_delayed_by_congestion(&self, context: &Context<'_>, job: &JobHeader) -> bool {
         context.is_congested()
             && self.decided_ms.is_none()
-            && context.now.time_ms - job.step_start_ms < CONGESTED_TIMEOUT_MS
+            && context.now.time_ms - job.step_start_ms
+                < context.network.protocol().checkpoint_congested_timeout_ms
             && self.step.list_absent().into_iter().any(|auditor| !context.is_unresponsive(auditor))
     }
 

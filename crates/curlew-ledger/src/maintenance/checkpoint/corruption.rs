@@ -8,7 +8,6 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::RepairMode;
 use serde::{Deserialize, Serialize};
 
-use super::recovery::REPAIR_TIMEOUT_MS;
 use super::{Checkpoints, Task};
 use crate::maintenance::Context;
 use crate::maintenance::reshare::Resharing;
@@ -47,7 +46,10 @@ impl Checkpoints {
         }
         let (base, now_ms) = (self.get_base(task.uses_fallback), context.now.time_ms);
         let inputs = [base.totals.clone(), base.end.position..task.plan.positions.end];
-        let deadline = (now_ms + REPAIR_TIMEOUT_MS / 2, RepairMode::CheckTags);
+        let deadline = (
+            now_ms + context.network.protocol().checkpoint_repair_timeout_ms / 2,
+            RepairMode::CheckTags,
+        );
         for auditor in resharing.list_corrupt() {
             let key = (auditor, task.uses_fallback);
             if !requested.contains(&key)
@@ -55,7 +57,10 @@ impl Checkpoints {
                     resharing.prioritize_corruption_repair(context, auditor, &inputs, deadline)
             {
                 requested.insert(key);
-                task.retry.repair = Some((campaign, now_ms + REPAIR_TIMEOUT_MS));
+                task.retry.repair = Some((
+                    campaign,
+                    now_ms + context.network.protocol().checkpoint_repair_timeout_ms,
+                ));
                 return;
             }
         }

@@ -44,10 +44,6 @@ const BACKOFF: Backoff = Backoff {
     doubling_period: 1,
     delay_ms: 10_000..=10_000,
 };
-/// An unresponsive committee member delays the first attempt by this much, and each later one by 1 s more.
-const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
-const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
-const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
 /// The rows that the slowest auditor is assumed to scan in 1 ms, about a third of the measured rate.
 const MIN_SCANNED_ROW_COUNT_PER_MS: u64 = 200;
 /// One liar has lost its seat after this many attempts with a late member. Each further one points
@@ -391,11 +387,15 @@ impl Checkpoints {
 fn compute_receive_timeout_ms(context: &Context<'_>, row_count: u64, attempt_count: u32) -> u64 {
     let held_count = row_count * COMMITTEE_SIZE as u64 / context.network.auditors().count() as u64;
     let min_timeout_ms = match context.is_congested() {
-        true => CONGESTED_RECEIVE_TIMEOUT_MS,
-        false => MIN_RECEIVE_TIMEOUT_MS,
+        true => context.network.protocol().checkpoint_congested_receive_timeout_ms,
+        false => context.network.protocol().checkpoint_receive_timeout_ms,
     };
     let first_timeout_ms = min_timeout_ms.max(held_count / MIN_SCANNED_ROW_COUNT_PER_MS);
-    MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(attempt_count))
+    context
+        .network
+        .protocol()
+        .checkpoint_max_receive_timeout_ms
+        .min(first_timeout_ms + 1000 * u64::from(attempt_count))
 }
 
 /// Returns how long each scan of `row_count` rows takes after `attempt_count` failed attempts.

@@ -9,8 +9,6 @@ use super::{Checkpoints, IMMEDIATE_ATTEMPT_COUNT, Task};
 use crate::maintenance::Context;
 use crate::maintenance::reshare::{Resharing, Scope};
 
-/// How long a checkpoint waits for a repair before it tries again with whoever is then available.
-pub(super) const REPAIR_TIMEOUT_MS: u64 = 60_000;
 /// After this many such timeouts, rows with failing tags or none move as unverified.
 const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 
@@ -47,11 +45,20 @@ impl Checkpoints {
                 max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
                 avoided: context.network.auditors().filter(is_absent).collect(),
                 positions: None,
-                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
+                deadline: Some((
+                    context.now.time_ms
+                        + context.network.protocol().checkpoint_repair_timeout_ms / 2,
+                    repair_mode,
+                )),
                 is_repeated_drain: false,
                 counts_all_stranded_rows: false,
             };
-            task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
+            task.retry.request_repair(
+                context,
+                resharing,
+                scope,
+                context.network.protocol().checkpoint_repair_timeout_ms,
+            );
         }
         // A row that cannot be repaired without the excluded dealers must not block the checkpoint.
         if task.recovery_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {

@@ -15,8 +15,6 @@ use serde::Serialize;
 use crate::approval_book::{Change, Subject, Values};
 use crate::maintenance::{Context, Services};
 
-/// How long after its end a refresh is the one that a firm means if it has not seen it.
-const LATE_REFRESH_PERIOD_MS: u64 = 24 * 3_600_000;
 /// The most items that are compared with the state. A longer motion is a single subject.
 const MAX_ITEM_COUNT: usize = 1024;
 
@@ -234,8 +232,10 @@ impl StateView<'_> {
         let (id, height) = (record.result.clone().ok()??, record.decided_at.height);
         let campaign = resharing.list_campaigns().into_iter().find(|it| it.id.0 == id);
         let is_recent = campaign.is_some_and(|campaign| {
-            (campaign.end_time_ms)
-                .is_none_or(|end_ms| self.context.now.time_ms - end_ms < LATE_REFRESH_PERIOD_MS)
+            (campaign.end_time_ms).is_none_or(|end_ms| {
+                self.context.now.time_ms - end_ms
+                    < self.context.network.protocol().late_refresh_period_ms
+            })
         });
         let is_proposed =
             motions.book.group_pending().keys().any(|it| it.contains_key(&Subject::Refresh));

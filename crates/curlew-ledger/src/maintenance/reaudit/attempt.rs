@@ -23,9 +23,6 @@ use crate::maintenance::round::{
     ClaimBounds, MAX_LYING_FIRM_COUNT, Round, count_firms, is_credible_partial_claim,
 };
 
-/// It exceeds the deadlines of all rounds of the authentication and of one circuit.
-const VOTE_TIMEOUT_MS: u64 = 45_000;
-
 /// Positions without a verdict. No two tasks overlap, so a position is never evaluated twice. The
 /// details of a retry are the positions that remain in its range.
 pub(super) type ReauditTask = RangeTask<Option<PositionSet>>;
@@ -191,7 +188,10 @@ impl Attempt {
             return Transition::End(Progress::default());
         };
         let round = Round::open(context.now, job.id, plan.participants.iter().copied());
-        self.step = Step::Endorsing(round.with_timeout(VOTE_TIMEOUT_MS), plan.clone());
+        self.step = Step::Endorsing(
+            round.with_timeout(context.network.protocol().reaudit_vote_timeout_ms),
+            plan.clone(),
+        );
         let event = ReauditEvent::SummaryPlanned(Box::new(plan));
         Transition::Step(MaintenanceEvent::Reaudit(job.id, event))
     }
@@ -274,7 +274,7 @@ impl Attempt {
             return Transition::End(assignment.summarize_job(network, &[]));
         }
         let round = Round::open(context.now, job, participants.iter().copied())
-            .with_timeout(VOTE_TIMEOUT_MS);
+            .with_timeout(context.network.protocol().reaudit_vote_timeout_ms);
         let plan = Plan { positions: assignment.planned.clone(), participants };
         self.step = Step::Voting(round, assignment);
         Transition::Step(MaintenanceEvent::Reaudit(job, ReauditEvent::Planned(Box::new(plan))))

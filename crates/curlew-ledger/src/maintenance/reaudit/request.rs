@@ -48,10 +48,6 @@ const MAX_RETRY_COUNT: usize = 64;
 const MAX_SKIPPED_SET_COUNT: usize = 256;
 /// The most disjoint ranges that requests can leave.
 const MAX_REQUESTED_RANGE_COUNT: usize = 256;
-/// A resharing that takes longer is cancelled, so that the rows that it moved get their verdicts.
-const REPAIR_TIMEOUT_MS: u64 = 120_000;
-/// Only itemized jobs attribute faults, so all jobs are itemized for this long after a summary fails.
-const ITEMIZED_PERIOD_MS: u64 = 120_000;
 /// After this many failed jobs, a task no longer depends on the blocks of its baseline.
 const MAX_BASELINE_FAILURE_COUNT: u32 = 4;
 
@@ -343,7 +339,7 @@ impl Reaudit {
         let is_complete = progress.undecided.as_ref().is_some_and(|it| it.is_empty());
         let is_slow = progress.duration_ms.is_none_or(|it| it >= TARGET_DURATION_MS.start);
         if is_summarized && !is_complete && (is_slow || !has_verdicts) {
-            self.itemized_until_ms = now_ms + ITEMIZED_PERIOD_MS;
+            self.itemized_until_ms = now_ms + context.network.protocol().reaudit_itemized_period_ms;
         }
         if let Some(undecided) = progress.undecided {
             let Some(range) = find_span(&undecided) else {
@@ -367,7 +363,12 @@ impl Reaudit {
                     positions: task.details.clone(),
                     ..Scope::default()
                 };
-                task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
+                task.retry.request_repair(
+                    context,
+                    resharing,
+                    scope,
+                    context.network.protocol().reaudit_repair_timeout_ms,
+                );
             }
         }
         self.add_task(task);

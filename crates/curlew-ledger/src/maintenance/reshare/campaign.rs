@@ -21,9 +21,6 @@ use crate::maintenance::Context;
 pub(super) const MAX_PIECE_LENGTH: u64 = 3 << 19;
 /// A campaign takes on no new range while this many tasks wait for a retry.
 const MAX_RETRY_COUNT: usize = 1024;
-/// Each failed job moves its campaign back by this much in the queue of starved campaigns.
-const FAILED_JOB_PENALTY_MS: u64 = 30_000;
-const MAX_PENALTY_MS: u64 = 600_000;
 const MAX_SPACING: u64 = 1000 * MAX_PIECE_LENGTH;
 /// The most censuses of a task's stranded rows. They repeat while the history of its range is unknown.
 const MAX_CENSUS_COUNT: u32 = 4;
@@ -241,7 +238,11 @@ impl Campaign {
     /// cannot move, and one that makes progress must not wait for all of them before each job.
     pub(super) fn get_queue_key(&self, context: &Context<'_>) -> u64 {
         if context.network.protocol().schedules_campaigns_fairly {
-            let penalty_ms = MAX_PENALTY_MS.min(self.failed_job_count * FAILED_JOB_PENALTY_MS);
+            let penalty_ms = context
+                .network
+                .protocol()
+                .max_campaign_penalty_ms
+                .min(self.failed_job_count * context.network.protocol().failed_job_penalty_ms);
             return self.last_start_ms + penalty_ms;
         }
         if self.untried.is_empty() { self.last_start_height } else { self.start_height }

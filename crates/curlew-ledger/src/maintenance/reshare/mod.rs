@@ -44,8 +44,6 @@ use super::round::count_firms;
 
 /// While some jobs wait for the ledger, others compute or write.
 const MAX_RUNNING_JOB_COUNT: usize = 4;
-/// A campaign that has had no job for this long is starved, and goes first whatever its priority.
-const STARVATION_TIMEOUT_MS: u64 = 30_000;
 /// The number of finished campaigns that the status shows.
 const MAX_FINISHED_COUNT: usize = 32;
 /// A row with a lost or avoided holder has at most this many others.
@@ -375,7 +373,9 @@ impl Resharing {
     ) {
         let (height, now_ms) = (context.now.height, context.now.confirmed_ms);
         let is_fair = context.network.protocol().schedules_campaigns_fairly;
-        let is_starved = |it: &Campaign| now_ms - it.last_start_ms > STARVATION_TIMEOUT_MS;
+        let is_starved = |it: &Campaign| {
+            now_ms - it.last_start_ms > context.network.protocol().starvation_timeout_ms
+        };
         let starved = self.campaigns.values().filter(|campaign| is_fair && is_starved(campaign));
         let max_starved_key = starved.map(|campaign| campaign.get_queue_key(context)).max();
         let get_rank = |campaign: &Campaign| match campaign.get_queue_key(context) {

@@ -6,8 +6,6 @@ use curlew_messages::maintenance::reshare::{CampaignId, Purpose};
 use super::{INCOMPLETE_HOLDER_COUNT, Resharing, Scope};
 use crate::maintenance::Context;
 
-/// Missing seats are collected for this long, so that an outage starts few campaigns.
-const MISSING_SEAT_DELAY_MS: u64 = 5000;
 /// With this many running repairs of missing seats, the latest one takes on further ranges.
 const MAX_MISSING_SEAT_CAMPAIGN_COUNT: usize = 4;
 
@@ -50,11 +48,13 @@ impl Resharing {
             (context.now.time_ms, context.network.protocol().schedules_campaigns_fairly);
         let running = self.list_running(&Purpose::MissingSeats);
         let due_ms = match is_fair {
-            true => {
-                self.missing_seats_due_ms.unwrap_or(u64::MAX).min(now_ms + MISSING_SEAT_DELAY_MS)
-            }
-            false => (self.missing_seats_due_ms)
-                .unwrap_or(now_ms + (MISSING_SEAT_DELAY_MS << running.len())),
+            true => self
+                .missing_seats_due_ms
+                .unwrap_or(u64::MAX)
+                .min(now_ms + context.network.protocol().missing_seat_delay_ms),
+            false => (self.missing_seats_due_ms).unwrap_or(
+                now_ms + (context.network.protocol().missing_seat_delay_ms << running.len()),
+            ),
         };
         self.missing_seats_due_ms = (now_ms < due_ms).then_some(due_ms);
         if now_ms < due_ms {

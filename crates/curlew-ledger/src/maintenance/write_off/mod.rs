@@ -17,9 +17,6 @@ use super::checkpoint::Checkpoints;
 use super::day::Days;
 use super::reshare::Resharing;
 
-/// The time between two censuses. It exceeds two retransmissions of a holder's answers and votes.
-const CENSUS_INTERVAL_MS: u64 = 10_000;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct WriteOffs {
     pub(super) blockage: Blockage,
@@ -70,7 +67,8 @@ impl WriteOffs {
         let census = self.census.get_or_insert_with(|| Census::new(checkpoints));
         if census.advance(context, checkpoints, is_stalled, losses, &self.attended) {
             let Census { blockage, attended, .. } = self.census.take().expect("it has ended");
-            let census_due_ms = context.now.confirmed_ms + CENSUS_INTERVAL_MS;
+            let census_due_ms =
+                context.now.confirmed_ms + context.network.protocol().census_interval_ms;
             *self = Self { blockage, census: None, census_due_ms, attended };
         }
     }

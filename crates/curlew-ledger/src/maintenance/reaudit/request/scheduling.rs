@@ -4,9 +4,6 @@ use super::{Attempt, Reaudit};
 use crate::maintenance::Context;
 use crate::maintenance::reshare::Resharing;
 
-/// After preemptions for this long, in which no job has run to its end, a retry keeps its lock.
-const MAX_PREEMPTION_PERIOD_MS: u64 = 120_000;
-
 impl Reaudit {
     /// Returns the unfinished `reaudits` in the order in which they are offered a job. The stalled ones
     /// together get no more jobs than the others, and within each kind they take turns, the newest first.
@@ -32,9 +29,9 @@ impl Reaudit {
     /// Ends the jobs whose locks a resharing waits for. A checkpoint that never completes starves no retry.
     pub(in crate::maintenance::reaudit) fn preempt_jobs(&mut self, context: &mut Context<'_>) {
         let now_ms = context.now.time_ms;
-        let is_starved = self
-            .first_preemption_ms
-            .is_some_and(|time_ms| now_ms - time_ms >= MAX_PREEMPTION_PERIOD_MS);
+        let is_starved = self.first_preemption_ms.is_some_and(|time_ms| {
+            now_ms - time_ms >= context.network.protocol().reaudit_max_preemption_period_ms
+        });
         let is_preempted = |context: &Context<'_>, job, attempt: &Attempt| {
             (attempt.task.retry.failure_count == 0 || !is_starved) && context.jobs.is_blocking(job)
         };
