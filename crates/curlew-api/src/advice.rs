@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{PaymentRecord, Problem, ProblemKind, Verdicts};
+use crate::{LatestReaudits, PaymentRecord, Problem, ProblemKind, Verdicts};
 
 /// The format version of an [`Advice`] with a certificate.
 pub const ADVICE_VERSION: u32 = 2;
@@ -56,6 +56,10 @@ pub struct AdviceVerificationQuery {
     /// key for every delivery of advices.
     #[param(min_length = 1)]
     pub idempotency_key: Option<String>,
+    /// Also accepts an advice whose opening does not bind the `payment_id`, as for a payment of release
+    /// 0.2.0 or earlier. Its receipt has `unbound_id`.
+    #[serde(default)]
+    pub allow_unbound_id: bool,
 }
 
 /// The confirmation that an advice opens an accepted commitment and was not presented before.
@@ -67,10 +71,17 @@ pub struct AdviceReceipt {
     pub member: String,
     /// The policy that the rules were evaluated under.
     pub policy_version: u64,
-    /// The final verdicts, which equal the gateway's own evaluation of the payment. A valid advice
-    /// can have a `fail`.
+    /// The verdicts of the first audit, which equal the gateway's own evaluation of the payment. A valid
+    /// advice can have a `fail`.
     #[serde(flatten)]
     pub verdicts: Verdicts,
+    /// The latest re-audit verdicts at the time of this request, which can differ from those of the first
+    /// audit. Absent if there is none.
+    #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]
+    pub reaudits: LatestReaudits,
+    /// Present if the advice vouches neither for the `payment_id` nor for the field of a party.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unbound_id: bool,
 }
 
 impl Problem {

@@ -4,6 +4,7 @@
 mod advice;
 mod custody;
 mod day;
+pub mod json;
 mod listing;
 mod network;
 mod overview;

@@ -48,6 +48,7 @@ problem_kinds! {
     InvalidPayment = ("/problems/invalid-payment", 422, "A payment is invalid"),
     InvalidStatement = ("/problems/invalid-statement", 422, "A balance statement is invalid"),
     AdviceMismatch = ("/problems/advice-mismatch", 422, "The advice does not match the ledger"),
+    AdviceUnbound = ("/problems/advice-unbound", 422, "The advice does not bind its payment_id"),
     VerdictMismatch = ("/problems/verdict-mismatch", 422, "The verdict does not match the payment"),
     Overloaded = ("/problems/overloaded", 429, "The gateway is overloaded"),
     Unavailable = ("/problems/unavailable", 503, "The node cannot serve the request now"),

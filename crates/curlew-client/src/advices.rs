@@ -10,6 +10,8 @@ use curlew_api::{
 use crate::transport::{encode_json, format_target};
 use crate::{Client, ClientError};
 
+const VERIFICATION_PATH: &str = "/v1/advice/verify";
+
 /// By position, the idempotency keys of the calls of [`Client::verify_advice`] that ended without a result.
 #[derive(Default)]
 pub(crate) struct UnansweredKeys(Mutex<HashMap<u64, u128>>);
@@ -58,7 +60,7 @@ impl Client {
         let inherited_key = keys.lock_keys().remove(&position);
         let key = inherited_key.unwrap_or_else(rand::random);
         let mut guard = KeyGuard { keys, position, key: Some(key) };
-        let target = format_verification_target(&key.to_string());
+        let target = format_target(VERIFICATION_PATH, &create_query(&key.to_string()));
         let result = self.fetch_json(&target, Some(encode_json(advice))).await;
         guard.key.take_if(|_| match &result {
             Ok(_) => true,
@@ -74,13 +76,20 @@ impl Client {
         advices: &[&Advice],
         idempotency_key: &str,
     ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
-        self.fetch_items(&format_verification_target(idempotency_key), advices).await
+        self.verify_advices_with_query(advices, &create_query(idempotency_key)).await
+    }
+
+    /// Like [`Self::verify_advices`], with all parameters. Give `query` an idempotency key: without one, the
+    /// repetition of the request at another gateway process is a replay.
+    pub async fn verify_advices_with_query(
+        &self,
+        advices: &[&Advice],
+        query: &AdviceVerificationQuery,
+    ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
+        self.fetch_items(&format_target(VERIFICATION_PATH, query), advices).await
     }
 }
 
-fn format_verification_target(key: &str) -> String {
-    format_target(
-        "/v1/advice/verify",
-        &AdviceVerificationQuery { idempotency_key: Some(key.into()) },
-    )
+fn create_query(key: &str) -> AdviceVerificationQuery {
+    AdviceVerificationQuery { idempotency_key: Some(key.into()), allow_unbound_id: false }
 }

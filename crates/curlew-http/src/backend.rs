@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_api::{
-    DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview, Page, PaymentState,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
-    RequestPosition, Revision, Status, TimeRange, TransactionHolders,
+    AdviceVerificationQuery, DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview,
+    Page, PaymentState, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
+    ReauditSummary, RequestPosition, Revision, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
@@ -47,6 +47,10 @@ pub struct VerifiedAdvice {
     pub policy_version: u64,
     /// Its verdicts.
     pub outcome: Outcome,
+    /// Its latest re-audit verdicts.
+    pub reaudits: LatestReaudits,
+    /// Whether the opening binds the `payment_id`.
+    pub binds_id: bool,
 }
 
 /// The progress of the payments of one request.
@@ -131,6 +135,12 @@ pub enum BackendError {
     /// An advice does not open the commitment at its position (422).
     #[error("{0}")]
     Mismatch(String),
+    /// The opening of an advice does not bind its `payment_id`, and the request does not allow that (422).
+    #[error(
+        "the opening has the format of release 0.2.0 or earlier, which binds no payment_id; confirm \
+         the id with the sender, and verify the advice with allow_unbound_id (--allow-unbound-id)"
+    )]
+    UnboundAdvice,
     /// The verdict of an advice's transaction is not that of its payment (422).
     #[error("{0}")]
     VerdictMismatch(String),
@@ -332,11 +342,11 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// names, and that its verdicts are right. No other party learns a position.
     ///
     /// An item fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending`, `WrittenOff`,
-    /// `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
+    /// `UnboundAdvice`, `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
     fn verify_advices(
         &self,
         advices: Vec<(Payment, AdviceProof)>,
-        idempotency_key: Option<String>,
+        query: AdviceVerificationQuery,
     ) -> impl Future<Output = ItemResults<VerifiedAdvice>> + Send;
 
     /// Returns the gateway's view of the network.

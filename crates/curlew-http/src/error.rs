@@ -123,6 +123,9 @@ impl From<BackendError> for ApiError {
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::WrittenOff => describe(ProblemKind::WrittenOff),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),
+            BackendError::UnboundAdvice => {
+                describe(ProblemKind::AdviceUnbound).with_field("opening")
+            }
             BackendError::VerdictMismatch(_) => describe(ProblemKind::VerdictMismatch),
             BackendError::AdviceLogIncomplete => describe(ProblemKind::AdviceLogIncomplete),
             BackendError::Internal(_) => {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use curlew_api::json::{self, ObjectsOnly};
 use curlew_api::{MAX_PAYMENT_COUNT, PaymentRecord, Problem, ProblemKind};
 use serde::de::{DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -59,11 +60,12 @@ pub(crate) fn parse_independent_records<T: DeserializeOwned>(
 
 pub(crate) fn parse_document<T: DeserializeOwned>(text: &str) -> Result<T, ApiError> {
     let text = text.trim_start_matches(BYTE_ORDER_MARK);
-    serde_json::from_str(text).map_err(|error| {
+    json::from_str(text).map_err(|error| {
         // Tracking the path allocates for every field, so only a failed parse is repeated with it.
         let mut track = Track::new();
         let mut source = serde_json::Deserializer::from_str(text);
-        let _ = T::deserialize(serde_path_to_error::Deserializer::new(&mut source, &mut track));
+        let source = serde_path_to_error::Deserializer::new(ObjectsOnly(&mut source), &mut track);
+        let _ = T::deserialize(source);
         describe_error(&error, &track.path()).into()
     })
 }

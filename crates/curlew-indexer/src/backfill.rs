@@ -1,11 +1,66 @@
-//! Adds the batches that an import has skipped to a gateway's index.
+//! Adds the batches and the re-audit verdicts that an import has skipped to a gateway's index.
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use curlew_segments::{BatchChunk, Commitments, History, Key};
+use curlew_messages::codec::Stored;
+use curlew_messages::segment::SegmentHeader;
+use curlew_segments::{BatchChunk, BlobSource, Commitments, History, Key, create_data_error};
+use serde::{Deserialize, Serialize};
 
-use crate::index::{BatchRecord, Index};
+use crate::index::{BatchRecord, Index, Table};
+
+/// The key of [`RecordingProgress`] in [`Table::Progress`].
+pub(crate) const RECORDING_PROGRESS_KEY: &[u8] = b"reaudit-backfill";
+
+/// The most recordings that one step copies.
+const STEP_RECORDING_COUNT: usize = 64;
+
+/// How far the re-audit recordings of an imported segment are copied.
+#[derive(Serialize, Deserialize)]
+struct RecordingProgress {
+    segment_index: u64,
+    /// The key from which they are missing, or `None` if the index has all.
+    next_key: Option<Vec<u8>>,
+}
+
+impl Stored<'_> for RecordingProgress {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl Index {
+    /// Whether the index itself has every re-audit verdict of the blocks that it covers.
+    pub fn has_all_reaudit_recordings(&self) -> io::Result<bool> {
+        Ok(self.find_missing_recordings()?.is_none() || self.list_reaudits()?.is_empty())
+    }
+
+    /// Returns the imported segment, and the key from which the index may lack its recordings.
+    fn find_missing_recordings(&self) -> io::Result<Option<(SegmentHeader, Vec<u8>)>> {
+        let Some(header) = self.get_coverage()?.imported else { return Ok(None) };
+        let progress =
+            self.get_row::<RecordingProgress>(Table::Progress, RECORDING_PROGRESS_KEY)?;
+        let progress = progress.filter(|it| it.segment_index == header.index);
+        Ok(progress.map_or(Some(Vec::new()), |it| it.next_key).map(|key| (header, key)))
+    }
+}
+
+/// Copies the next re-audit recordings that `index` lacks, and returns whether it lacks further ones.
+pub fn copy_reaudit_recordings(index: &Index, source: Arc<dyn BlobSource>) -> io::Result<bool> {
+    let Some((header, first_key)) = index.find_missing_recordings()? else { return Ok(false) };
+    let range = Key::BulkRow(Table::Reaudits as u8, &first_key).to_open_range();
+    let mut rows = Vec::new();
+    for entry in (History { header, source }).scan_range(range).take(STEP_RECORDING_COUNT + 1) {
+        let (key, value) = entry?;
+        let (_, key) = Key::split_row_key(&key)
+            .ok_or_else(|| create_data_error("a segment has a recording with an invalid key"))?;
+        rows.push((Table::Reaudits, key.to_vec(), value.into()));
+    }
+    let next_key = rows.get(STEP_RECORDING_COUNT).map(|(_, key, _)| key.clone());
+    let progress = RecordingProgress { segment_index: header.index, next_key };
+    rows.push((Table::Progress, RECORDING_PROGRESS_KEY.to_vec(), progress.to_stored()));
+    index.write(rows).map(|()| progress.next_key.is_some())
+}
 
 /// Writes each settled batch of `positions` that `index` lacks, or has without its result or its root.
 pub fn complete_range(

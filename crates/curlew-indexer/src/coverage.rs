@@ -32,6 +32,7 @@ impl RowKind {
                 if [
                     CURSOR_KEY,
                     Coverage::KEY,
+                    crate::backfill::RECORDING_PROGRESS_KEY,
                     crate::stored_votes::KEY,
                     crate::stored_acceptances::KEY,
                 ]

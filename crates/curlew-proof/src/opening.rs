@@ -72,6 +72,11 @@ impl Opening {
         Self { seats: self.seats.clone(), version: Version::Two }
     }
 
+    /// Whether the commitment covers the payment's id and the field of each party.
+    pub fn binds_payment_id(&self) -> bool {
+        !matches!(self.version, Version::One | Version::Two)
+    }
+
     /// Returns each seat's witness key and the digest of its hidden share, then the version.
     pub fn to_bytes(&self) -> Vec<u8> {
         let fields =

@@ -1,4 +1,4 @@
-//! The marks of re-audit verdicts in the rows of `verdicts` and `lookup`.
+//! The marks of re-audit verdicts in the rows of `verdicts`, `lookup` and `advice verify`.
 
 use curlew_client::api::{LatestReaudit, LatestReaudits};
 

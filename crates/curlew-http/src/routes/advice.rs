@@ -18,6 +18,7 @@ use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Payments};
 use crate::parsing::{RecordList, parse_independent_records};
+use crate::recency::View;
 use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice};
 
 /// Create the advices for sent payments
@@ -59,39 +60,42 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
 ///
 /// Checks that each payment opens the accepted commitment at its position, and that the ledger's
 /// verdicts equal a plaintext evaluation. No other party learns a position. Each position verifies
-/// once, or again under the same `idempotency_key`. In an array, an error affects only its own item.
+/// once, or again under the same `idempotency_key`. A receipt has the latest re-audit verdicts, which
+/// can fail a payment that passed its first audit. In an array, an error affects only its own item.
 #[utoipa::path(post, path = "/v1/advice/verify", tag = "advice", params(AdviceVerificationQuery), request_body = Advices, responses(
     (status = 200, description = "The receipt of each advice that is valid and new", body = AdviceReceipts),
     (status = 409, description = "The only advice was presented before, or the ledger has no verdict"),
-    (status = 422, description = "The only advice's payment, certificate or verdict does not match"),
+    (status = 422, description = "The only advice's payment, certificate or verdict does not match, or its opening binds no `payment_id`"),
 ))]
 pub(crate) async fn verify_advices<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<AdviceVerificationQuery>,
     request: Request,
-) -> Result<Json<AdviceReceipts>, ApiError> {
+) -> Result<(View, Json<AdviceReceipts>), ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
-    let Query(AdviceVerificationQuery { idempotency_key }) = query?;
+    let Query(query) = query?;
     // An unset variable in a script would otherwise let every replay pass.
-    if idempotency_key.as_ref().is_some_and(String::is_empty) {
+    if query.idempotency_key.as_ref().is_some_and(String::is_empty) {
         let problem = Problem::new(ProblemKind::MalformedRequest, "idempotency_key is empty");
         return Err(problem.with_field("idempotency_key").into());
     }
     let (items, advices) =
         parse_items(&gateway, body, "advice", |it: &Advice| &it.payment, validate_advice).await?;
-    let results =
-        gateway.await_backend(gateway.backend.verify_advices(advices, idempotency_key)).await?;
+    let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
+    let view = View::from_mark(results.iter().flatten().any(|it| it.reaudits.incomplete));
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
-        let VerifiedAdvice { is_new, policy_version, outcome } = verified;
+        let VerifiedAdvice { is_new, policy_version, outcome, reaudits, binds_id } = verified;
         if !is_new {
             return Err(Problem::from_replayed_advice(position).into());
         }
-        Ok(AdviceReceipt { position, member, policy_version, verdicts: Some(outcome).into() })
+        let (verdicts, unbound_id) = (Some(outcome).into(), !binds_id);
+        Ok(AdviceReceipt { position, member, policy_version, verdicts, reaudits, unbound_id })
     });
-    Ok(Json(match items.is_array {
+    let document = match items.is_array {
         true => AdviceReceipts::Many(describe_outcomes(receipts)),
         false => AdviceReceipts::One(receipts.remove(0)?),
-    }))
+    };
+    Ok((view, Json(document)))
 }
 
 fn get_version(proof: &AdviceProof) -> u32 {

@@ -199,3 +199,26 @@ async fn malformed_item_of_a_lookup_affects_only_itself() {
         assert_eq!(outcomes[index]["problem"]["type"], "/problems/malformed-request");
     }
 }
+
+#[tokio::test]
+async fn array_of_values_is_no_object_at_any_endpoint() {
+    let fixture = Fixture::start().await;
+    let payment = json!(["a", "m01", "m02", "D1", "C1", "731.25", "EUR", "2027-01-08"]);
+    let statement = json!(["m01", "EUR", "2027-01-08", "1.00", "2.00"]);
+    let nested = json!({"version": 1, "position": 0, "payment": payment, "opening": "00"});
+    let advice = json!([1, 0, build_payment("a"), "00"]);
+    for (target, item) in [
+        ("/v1/payments?wait=none", &payment),
+        ("/v1/statements?as_of=1&timeout_ms=0", &statement),
+        ("/v1/statements/check", &statement),
+        ("/v1/advice", &payment),
+        ("/v1/advice/verify", &nested),
+        ("/v1/advice/verify", &advice),
+    ] {
+        let body: Value = read_json(fixture.send_post(target, &[item]).await).await;
+        let problem = body.get(0).map_or(&body, |outcome| &outcome["problem"]);
+        assert_eq!(problem["type"], "/problems/malformed-request", "{target}: {body}");
+        assert!(problem["detail"].as_str().unwrap().contains("expected an object"), "{body}");
+    }
+    assert!(fixture.backend.lock_state().request_lengths.is_empty());
+}

@@ -35,7 +35,14 @@ async fn advice_needs_accepted_payment_and_verifies_once() {
     let (member, verdicts) = ("m01".into(), Some(curlew_rules::Outcome::PASS).into());
     assert_eq!(
         receipt,
-        AdviceReceipt { position: 0, member, policy_version: POLICY_VERSION, verdicts }
+        AdviceReceipt {
+            position: 0,
+            member,
+            policy_version: POLICY_VERSION,
+            verdicts,
+            reaudits: Default::default(),
+            unbound_id: false
+        }
     );
     let problem = expect_problem(client.verify_advice(&advice).await);
     assert_eq!((problem.kind, problem.status), (ProblemKind::AdviceReplayed, 409));

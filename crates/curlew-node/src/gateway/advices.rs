@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::PaymentState;
+use curlew_api::json::ObjectsOnly;
+use curlew_api::{AdviceVerificationQuery, LatestReaudits, ListedTransaction, PaymentState};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{Digest, merkle};
 use curlew_gateway::{Presentation, Request, Response};
@@ -15,11 +16,13 @@ use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, RecencyQuery, VerifiedAdvice,
 };
 use curlew_indexer::index::{BatchRecord, Index};
+use curlew_indexer::listing::add_reaudits;
 use curlew_messages::Network;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_proof::{CompiledPolicy, Opening};
-use curlew_rules::{Outcome, Payment};
+use curlew_rules::{MemberId, Outcome, Payment};
+use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
@@ -47,11 +50,19 @@ struct LocatedAdvice {
     outcome: Outcome,
 }
 
+/// An advice that opens its transaction, whose verdict is right.
+struct ValidAdvice {
+    transaction: AdvisedTransaction,
+    outcome: Outcome,
+    binds_id: bool,
+}
+
 pub(super) async fn verify_advices(
     backend: &Backend,
     advices: Vec<(Payment, AdviceProof)>,
-    idempotency_key: Option<String>,
+    AdviceVerificationQuery { idempotency_key, allow_unbound_id }: AdviceVerificationQuery,
 ) -> ItemResults<VerifiedAdvice> {
+    let query_id = backend.select_query(RecencyQuery::Periodic).await?;
     let (network, beacon_key) = backend.get_beacon_key().await?;
     let certificate_network = network.clone();
     let receive_advice = move |(payment, mut proof): (_, AdviceProof)| {
@@ -94,21 +105,54 @@ pub(super) async fn verify_advices(
     for (version, located) in by_policy {
         let policy = backend.policies.load_policy(version).await?;
         let network = network.clone();
-        let check = move |(index, advice)| (index, check_advice(&network, &policy, advice));
+        let check = move |(index, advice)| {
+            (index, check_advice(&network, &policy, advice, allow_unbound_id))
+        };
         results.extend(run_blocking(|| Ok(Vec::from_iter(located.into_iter().map(check)))).await?);
     }
     results.sort_by_key(|&(index, _)| index);
     let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
-    let transactions = valid.map(|&it| (it.0.position, it)).collect();
-    let mut presentations = accept_positions(backend, transactions, idempotency_key).await?;
-    let describe_result = |(_, result): (_, Result<(AdvisedTransaction, _), BackendError>)| {
-        let (AdvisedTransaction { position, policy_version, .. }, outcome) = result?;
+    let transactions: LoggedTransactions =
+        valid.map(|it| (it.transaction.position, (it.transaction, it.outcome))).collect();
+    let (reaudits, presentations) = tokio::join!(
+        read_reaudits(backend, transactions.keys().copied().collect(), query_id),
+        accept_positions(backend, transactions, idempotency_key),
+    );
+    let mut presentations = presentations?;
+    let describe_result = |(_, result): (_, Result<ValidAdvice, BackendError>)| {
+        let ValidAdvice { transaction, outcome, binds_id } = result?;
+        let AdvisedTransaction { position, policy_version, .. } = transaction;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
         // A second advice for one position is a replay, within a request too.
         let is_new = std::mem::take(presentation.as_mut().map_err(|error| error.clone())?);
-        Ok(VerifiedAdvice { is_new, policy_version, outcome })
+        let unknown = LatestReaudits { incomplete: true, ..Default::default() };
+        let reaudits = reaudits.get(&position).copied().unwrap_or(unknown);
+        Ok(VerifiedAdvice { is_new, policy_version, outcome, reaudits, binds_id })
     };
     Ok(results.into_iter().map(describe_result).collect())
+}
+
+/// Returns the latest re-audit verdicts of the ascending `positions` from the gateway's own index, after the
+/// recency query `query_id`. It returns none after an error, which must not cost an accepted advice its receipt.
+async fn read_reaudits(
+    backend: &Backend,
+    positions: Vec<u64>,
+    query_id: u64,
+) -> BTreeMap<u64, LatestReaudits> {
+    if positions.is_empty() {
+        return BTreeMap::new();
+    }
+    let is_recent = backend.wait_for_query(query_id).await.is_ok();
+    let read = move |index: &Index| {
+        let incomplete = !(is_recent && index.has_all_reaudit_recordings()?);
+        // Only the positions select re-audit verdicts.
+        let create_entry = |position| ListedTransaction::new(position, MemberId(0), 0, None);
+        let listed = add_reaudits(index, positions.into_iter().map(create_entry).collect())?;
+        let mark =
+            |it: ListedTransaction| (it.position, LatestReaudits { incomplete, ..it.reaudits });
+        Ok(listed.into_iter().map(mark).collect())
+    };
+    backend.read_index(read).await.unwrap_or_default()
 }
 
 /// Repeats `look_up` until the index's first position is equal before and after it. An import or pruning
@@ -219,14 +263,19 @@ fn check_advice(
     network: &Network,
     policy: &CompiledPolicy,
     LocatedAdvice { advice, transaction, outcome }: LocatedAdvice,
-) -> Result<(AdvisedTransaction, Outcome), BackendError> {
-    let payment = (Opening::from_bytes(&advice.proof.opening)
-        .ok_or(AdviceError::NotOpened(transaction.position)))
-    .and_then(|opening| transaction.open_payment(network, policy, &advice.payment, &opening))
-    .map_err(|error| BackendError::Mismatch(error.to_string()))?;
+    allow_unbound_id: bool,
+) -> Result<ValidAdvice, BackendError> {
+    let describe_mismatch = |error: AdviceError| BackendError::Mismatch(error.to_string());
+    let opening = Opening::from_bytes(&advice.proof.opening)
+        .ok_or_else(|| describe_mismatch(AdviceError::NotOpened(transaction.position)))?;
+    let payment = (transaction.open_payment(network, policy, &advice.payment, &opening))
+        .map_err(describe_mismatch)?;
     (transaction.check_verdict(policy, &payment, outcome))
         .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
-    Ok((transaction, outcome))
+    let binds_id = opening.binds_payment_id();
+    (binds_id || allow_unbound_id)
+        .then_some(ValidAdvice { transaction, outcome, binds_id })
+        .ok_or(BackendError::UnboundAdvice)
 }
 
 fn verify_certificate(
@@ -236,7 +285,7 @@ fn verify_certificate(
     document: serde_json::Value,
 ) -> Result<TransactionCertificate, String> {
     // The parser's message could repeat a value of the request.
-    let certificate: TransactionCertificate = serde_json::from_value(document)
+    let certificate = TransactionCertificate::deserialize(ObjectsOnly(document))
         .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
     // Retired ledger keys of the genesis can attest another beacon key.
     if certificate.beacon_key().key != beacon_key.key {

@@ -5,9 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_api::{
-    DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction, ListingFilter, Overview,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
-    RequestPosition, Revision, TimeRange, TransactionHolders,
+    AdviceVerificationQuery, DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction,
+    ListingFilter, Overview, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
+    ReauditSummary, RequestPosition, Revision, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
@@ -411,9 +411,9 @@ impl GatewayBackend for Backend {
     async fn verify_advices(
         &self,
         advices: Vec<(Payment, AdviceProof)>,
-        idempotency_key: Option<String>,
+        query: AdviceVerificationQuery,
     ) -> ItemResults<VerifiedAdvice> {
-        advices::verify_advices(self, advices, idempotency_key).await
+        advices::verify_advices(self, advices, query).await
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {

@@ -1,12 +1,12 @@
 //! Completes the index, down to the floor, after the gateway has started from a segment.
 //!
-//! A compact advice needs its batch's commitment root and verdict, and a request for those would name its
-//! receiver. The gateway therefore downloads all of them, newest first, whether or not an advice arrives.
+//! An advice needs its latest re-audit verdicts, and a compact one its batch's commitment root and verdict. A
+//! request for those would name its receiver, so the gateway downloads all, whether or not an advice arrives.
 
 use std::time::Duration;
 
 use curlew_http::BackendError;
-use curlew_indexer::backfill::complete_range;
+use curlew_indexer::backfill::{complete_range, copy_reaudit_recordings};
 use curlew_indexer::index::Index;
 use curlew_segments::History;
 use tokio::sync::watch;
@@ -44,16 +44,40 @@ pub(super) async fn wait_for_batches(
     }
 }
 
-/// Downloads the batches that the index lacks, once no further import can start.
+/// Downloads what the index lacks, once no further import can start.
 pub(super) async fn run_backfill(mut backend: Backend) -> Option<()> {
     backend.driver.has_complete_index.wait_for(|&is_complete| is_complete).await.ok()?;
-    while let Err(error) = download_batches(&backend).await {
-        warn!(%error, "cannot download the batches before the gateway's start");
+    while let Err(error) = download_history(&backend).await {
+        warn!(%error, "cannot download the history before the gateway's start");
         sleep(RETRY_DELAY).await;
     }
     Some(())
 }
 
+async fn download_history(backend: &Backend) -> Result<(), BackendError> {
+    tokio::try_join!(download_recordings(backend), download_batches(backend)).map(drop)
+}
+
+async fn wait_for_buffer(backend: &Backend) {
+    while backend.index.is_buffer_full() {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn download_recordings(backend: &Backend) -> Result<(), BackendError> {
+    loop {
+        wait_for_buffer(backend).await;
+        let local = backend.index.clone();
+        let copy = move |_: &Index, history: Option<&History>| {
+            history.map_or(Ok(false), |it| copy_reaudit_recordings(&local, it.source.clone()))
+        };
+        if !backend.read_history(copy).await? {
+            return Ok(());
+        }
+    }
+}
+
+/// Starts with the newest ones.
 async fn download_batches(backend: &Backend) -> Result<(), BackendError> {
     loop {
         let coverage = backend.read_index(Index::get_coverage).await?;
@@ -62,9 +86,7 @@ async fn download_batches(backend: &Backend) -> Result<(), BackendError> {
         if start >= end {
             return Ok(());
         }
-        while backend.index.is_buffer_full() {
-            sleep(RETRY_DELAY).await;
-        }
+        wait_for_buffer(backend).await;
         let complete = move |index: &Index, history: Option<&History>| {
             history.map_or(Ok(()), |history| complete_range(index, history, start.max(1)..end))
         };

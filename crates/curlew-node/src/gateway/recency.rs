@@ -42,7 +42,12 @@ impl Backend {
     /// Waits until the index and the roster have every block that is final now.
     pub(super) async fn prove_recency(&self, query: RecencyQuery) -> Result<Recency, BackendError> {
         self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
-        let (query_id, mut proofs) = (self.select_query(query).await?, self.driver.recency.clone());
+        self.wait_for_query(self.select_query(query).await?).await
+    }
+
+    /// Waits for the proof of the query `query_id`.
+    pub(super) async fn wait_for_query(&self, query_id: u64) -> Result<Recency, BackendError> {
+        let mut proofs = self.driver.recency.clone();
         let mut wait = IndexWait::start(&self.driver.change_time, RECENCY_TIMEOUT);
         tokio::select! {
             _ = proofs.wait_for(|proof| proof.is_some_and(|it| it.covers_query(query_id))) => {}

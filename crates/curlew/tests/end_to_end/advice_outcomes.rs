@@ -60,13 +60,14 @@ pub fn control_role(cluster: &TestCluster, action: &str, role: Role) {
 fn revert_is_a_loss_although_no_ledger_node_has_the_counter() {
     let cluster = TestCluster::start(1);
     let advices = create_advices(&cluster, 3);
-    let first_receipt = verify_with_key(&cluster, &advices[2], "a").expect_success();
+    let mut receipt = verify_with_key(&cluster, &advices[2], "a").expect_json();
     let revert_logs = snapshot_logs(&get_node(&cluster, "m02"));
     control_role(&cluster, "stop", Role::Ledger);
     verify_with_key(&cluster, &advices[1], "b").expect_success();
 
     control_role(&cluster, "stop", Role::Auditor);
-    assert_eq!(verify_with_key(&cluster, &advices[2], "a").expect_success(), first_receipt);
+    receipt[0]["reaudits_incomplete"] = json!(true);
+    assert_eq!(verify_with_key(&cluster, &advices[2], "a").expect_json(), receipt);
     let isolated = verify_with_key(&cluster, &advices[0], "c");
     get_node(&cluster, "m02").pid_file().send_signal(Signal::KILL).unwrap();
     cluster.run_command("cluster down").expect_success();
@@ -190,6 +191,34 @@ fn receipts_outlast_a_closed_stdout_an_invalid_item_an_index_rebuild_and_pruning
     advices[0]["payment"]["amount"] = json!("6.00");
     verify_with_key(&cluster, &advices[0], key).expect_error(&["does not open"]);
     verify_with_key(&cluster, &expired, key).expect_error(&["version 3, expected 2"]);
+}
+
+#[test]
+fn receipt_has_the_latest_reaudit_also_for_a_retry_and_after_a_start_from_a_segment() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 3);
+    let verify_advice = |advice: &Value| {
+        let rows = verify_with_key(&cluster, advice, "a").expect_rows();
+        json!(select_columns(&rows, &["sanctions", "sanctions_reaudit", "reaudits_incomplete"])[0])
+    };
+    assert_eq!(verify_advice(&advices[0]), json!(["pass", null, false]));
+    cluster.write_file("list.txt", "C1");
+    cluster.run_command("policy set --sanctions list.txt --allow-large-removal").expect_success();
+    cluster.run_command("reaudit --rule sanctions --wait").expect_success();
+    let expected = json!(["pass", "fail", false]);
+    for advice in &advices[..2] {
+        assert_eq!(verify_advice(advice), expected);
+    }
+
+    // Only a segment then has the re-audit's verdicts.
+    let certified = cluster.run_command("advice create p.csv --payment-id p2").expect_json();
+    prune_blocks(&cluster);
+    let index_directory = get_node(&cluster, "m02").data_directory().join("index");
+    crash_receiver(&cluster, || fs::remove_dir_all(index_directory).unwrap());
+    let actual = wait_until("the gateway has the earlier re-audit verdicts", || {
+        Some(verify_advice(&certified)).filter(|receipt| receipt[2] == false)
+    });
+    assert_eq!(actual, expected);
 }
 
 #[tokio::test]

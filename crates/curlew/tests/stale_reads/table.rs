@@ -21,7 +21,7 @@ pub const REQUESTS: &[(&str, &str, Option<&str>, &str)] = &[
     ("get /v1/reaudits", "reaudits", None, "sanctions"),
     ("get /v1/reaudits/verdicts", "reaudits/verdicts?rule=sanctions&policy_version=3", None, "fail"),
     ("get /v1/reaudits/certificate", "reaudits/certificate?rule=sanctions&policy_version=3&position=POSITION", None, "claims"),
-    ("post /v1/advice/verify", "advice/verify?idempotency_key=key", Some("advice.json"), "well_formed"),
+    ("post /v1/advice/verify", "advice/verify?idempotency_key=key", Some("advice.json"), r#""sanctions":{"policy_version":3"#),
     ("get /v1/policy", "policy", None, r#""version":3"#),
     ("get /v1/policy/encoded", "policy/encoded", None, r#""curlew-policy-version":"3""#),
     ("get /v1/policy/versions", "policy/versions", None, r#""version":3"#),

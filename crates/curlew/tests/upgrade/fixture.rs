@@ -86,7 +86,9 @@ pub fn check_resubmissions(cluster: &TestCluster) {
 
 /// Checks that the advice that its receiver accepted before the upgrade is still a replay.
 pub fn check_accepted_advice(cluster: &TestCluster) {
-    cluster.run_command("advice verify fixture/advices/closed-day.json").expect_error(&["409"]);
+    cluster
+        .run_command("advice verify fixture/advices/closed-day.json --allow-unbound-id")
+        .expect_error(&["409"]);
 }
 
 /// Waits until each of `payment_count` payments has 7 live holders.

@@ -44,7 +44,8 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
         .map(|it| run_on_text(it, &text).expect_success());
     for advices in created.into_iter().chain([read_fixture("advices.json")]) {
         cluster.write_file("advices.json", advices);
-        let receipts = cluster.run_command("advice verify advices.json --idempotency-key k");
+        let receipts = cluster
+            .run_command("advice verify advices.json --idempotency-key k --allow-unbound-id");
         assert_eq!(select_columns(&receipts.expect_rows(), &["sanctions"]), [["pass"]; 3]);
     }
 
@@ -114,7 +115,9 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
         let advices = cluster.run_command("advice create converted.csv --all").expect_success();
         assert!(!advices.contains("message_references"));
         cluster.write_file("advices.json", advices);
-        cluster.run_command("advice verify advices.json --idempotency-key k").expect_success();
+        cluster
+            .run_command("advice verify advices.json --idempotency-key k --allow-unbound-id")
+            .expect_success();
     }
     run_on_text("submit", &second).expect_error(&["line 28", "other content"]);
     submit_lines(convert_payment(&second, "M-5")).expect_error(&["line 2", "other content"]);

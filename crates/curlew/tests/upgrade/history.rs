@@ -25,7 +25,9 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     check_reports(&cluster);
     check_certificates(&cluster, false);
     check_accepted_advice(&cluster);
-    cluster.run_command("advice verify fixture/advices/missing-seat.json").expect_success();
+    cluster
+        .run_command("advice verify fixture/advices/missing-seat.json --allow-unbound-id")
+        .expect_success();
 
     // The first re-audit and the close read the rows and totals as release 0.1.0 wrote them.
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
@@ -79,7 +81,9 @@ fn pruning_loses_nothing_that_release_0_1_0_wrote() {
     check_past_reports(&cluster);
     check_certificates(&cluster, true);
     check_accepted_advice(&cluster);
-    cluster.run_command("advice verify fixture/advices/missing-seat.json").expect_success();
+    cluster
+        .run_command("advice verify fixture/advices/missing-seat.json --allow-unbound-id")
+        .expect_success();
 }
 
 /// Checks that a snapshot after the upgrade has the same payload on every ledger node.

@@ -74,11 +74,16 @@ fn check_certificates(cluster: &TestCluster) {
 }
 
 fn check_advices(cluster: &TestCluster) {
-    let accepted = format!("advice verify {DIRECTORY}/advices/closed-day.json --idempotency-key");
+    let accepted = format!(
+        "advice verify {DIRECTORY}/advices/closed-day.json --allow-unbound-id --idempotency-key"
+    );
     check_command(cluster, "advice-closed-day", &format!("{accepted} first"));
     cluster.run_command(&format!("{accepted} second")).expect_error(&["409"]);
     let unused = format!("advice verify {DIRECTORY}/advices/missing-seat.json");
-    cluster.run_command(&unused).expect_success();
+    // The refusal of an opening that binds no id does not use the advice up.
+    cluster.run_command(&unused).expect_error(&["422", "--allow-unbound-id"]);
+    let receipts = cluster.run_command(&format!("{unused} --allow-unbound-id")).expect_rows();
+    assert_eq!(receipts[0]["unbound_id"], true);
     // The sender derives the openings of that release again, in both versions of an advice.
     let path = cluster.get_path(format!("{DIRECTORY}/advices/closed-day.json"));
     let Advice { payment, opening, .. } =

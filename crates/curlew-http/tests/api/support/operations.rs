@@ -318,7 +318,7 @@ impl GatewayBackend for TestBackend {
     async fn verify_advices(
         &self,
         advices: Vec<(Payment, AdviceProof)>,
-        _: Option<String>,
+        _: curlew_api::AdviceVerificationQuery,
     ) -> ItemResults<VerifiedAdvice> {
         let mut state = self.lock_state();
         let verify_advice = |(payment, AdviceProof { position, opening, .. })| {
@@ -327,7 +327,13 @@ impl GatewayBackend for TestBackend {
                 return Err(BackendError::Mismatch("the commitment differs".into()));
             }
             let is_new = state.presented_positions.insert(position);
-            Ok(VerifiedAdvice { is_new, policy_version: POLICY_VERSION, outcome: Outcome::PASS })
+            Ok(VerifiedAdvice {
+                is_new,
+                policy_version: POLICY_VERSION,
+                outcome: Outcome::PASS,
+                reaudits: Default::default(),
+                binds_id: true,
+            })
         };
         Ok(advices.into_iter().map(verify_advice).collect())
     }

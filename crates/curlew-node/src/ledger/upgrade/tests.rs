@@ -255,13 +255,12 @@ fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
 }
 
 #[test]
-#[should_panic(expected = "the advice opens its commitment with another payment_id")]
-fn known_issue_advice_of_an_earlier_release_with_another_payment_id_is_a_mismatch() {
+fn opening_of_an_earlier_release_binds_no_payment_id() {
     let (policy, directory, mut lines) = read_opened_commitments();
     let OpenedCommitment { mut advice, commitment, .. } = lines.remove(0);
     advice.payment.payment_id.push('x');
     let payment = advice.payment.to_payment(&directory).unwrap();
     let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
-    let (_, actual) = opening.compute_commitment(&policy, &payment).unwrap();
-    assert_ne!(actual, commitment, "the advice opens its commitment with another payment_id");
+    assert_eq!(opening.compute_commitment(&policy, &payment).unwrap().1, commitment);
+    assert!(!opening.binds_payment_id());
 }

@@ -7,21 +7,43 @@ use std::pin::pin;
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use curlew_client::api::{Advice, AdviceReceipt, Problem, ProblemKind};
+use curlew_client::api::{
+    Advice, AdviceReceipt, AdviceVerificationQuery, Problem, ProblemKind, Verdict, json,
+};
 use curlew_client::{Client, ClientError};
 use futures::StreamExt;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::remove_index;
-use crate::bulk::{CHUNK_CONCURRENCY, Documents, read_documents, send_by_member};
+use crate::bulk::{Documents, read_documents, send_by_member};
 use crate::commands::arguments::TargetArguments;
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
+use crate::reaudit_marks::report_marks;
 
-/// The result of a single advice lacks the last column.
-const RECEIPT_COLUMNS: [&str; 7] =
-    ["position", "member", "valid", "well_formed", "counterparty_limit", "sanctions", "error"];
+const RECEIPT_COLUMNS: [&str; 13] = [
+    "position",
+    "member",
+    "valid",
+    "well_formed",
+    "counterparty_limit",
+    "sanctions",
+    "error",
+    "counterparty_limit_reaudit",
+    "sanctions_reaudit",
+    "reaudits_incomplete",
+    "unbound_id",
+    "counterparty_limit_reaudit_marks",
+    "sanctions_reaudit_marks",
+];
+/// The result of a single advice lacks this column.
+const ERROR_COLUMN: usize = 6;
+/// Only JSON has the columns from this index on.
+const FIRST_JSON_COLUMN: usize = 11;
+
+/// A request waits up to 500 ms for the gateway's next proof of recency.
+const REQUEST_CONCURRENCY: usize = 16;
 
 #[derive(Args)]
 pub struct VerifyArguments {
@@ -30,6 +52,9 @@ pub struct VerifyArguments {
     /// Identifies this delivery of the file. A repetition with the same key prints the receipts again
     #[arg(long, value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
     idempotency_key: Option<String>,
+    /// Also accept advices that do not bind their payment_id, as those for payments of release 0.2.0
+    #[arg(long)]
+    allow_unbound_id: bool,
     #[command(flatten)]
     target: TargetArguments,
 }
@@ -51,9 +76,12 @@ impl ReceiptRow {
         }
     }
 
-    fn list_cells(&self) -> [Cell<'_>; 7] {
+    fn list_cells(&self, format: Format) -> [Cell<'_>; RECEIPT_COLUMNS.len()] {
         let receipt = self.result.as_ref().ok();
         let verdicts = receipt.map(|receipt| receipt.verdicts);
+        let reaudits = receipt.map(|receipt| receipt.reaudits).unwrap_or_default();
+        let [limit_marks, sanctions_marks] =
+            report_marks(format, self.position.unwrap_or_default(), reaudits);
         [
             self.position.into(),
             receipt.map(|it| it.member.as_str()).or(self.member.as_deref()).into(),
@@ -62,8 +90,32 @@ impl ReceiptRow {
             verdicts.map(|it| it.counterparty_limit).into(),
             verdicts.map(|it| it.sanctions).into(),
             self.result.as_ref().err().map(|problem| problem.detail.as_str()).into(),
+            reaudits.counterparty_limit.map(|latest| latest.verdict).into(),
+            reaudits.sanctions.map(|latest| latest.verdict).into(),
+            receipt.map(|it| it.reaudits.incomplete).into(),
+            receipt.map(|it| it.unbound_id).into(),
+            limit_marks.into(),
+            sanctions_marks.into(),
         ]
     }
+
+    /// Warns of what a reader of only the first audit's columns would miss.
+    fn print_warnings(&self) {
+        let Ok(AdviceReceipt { position, reaudits, .. }) = self.result else { return };
+        let latest = [reaudits.counterparty_limit, reaudits.sanctions];
+        if latest.iter().flatten().any(|it| it.verdict != Verdict::Pass) {
+            print_notice!("warning: position {position} has failed its latest re-audit");
+        }
+    }
+}
+
+/// Returns the entries of `row` that the output has.
+fn select_columns<T>(row: [T; RECEIPT_COLUMNS.len()], format: Format, is_single: bool) -> Vec<T> {
+    let is_shown = |index| {
+        (index != ERROR_COLUMN || !is_single)
+            && (index < FIRST_JSON_COLUMN || format == Format::Json)
+    };
+    row.into_iter().enumerate().filter(|it| is_shown(it.0)).map(|it| it.1).collect()
 }
 
 /// One run of the command. All of its requests have one key, so an advice's result does not depend on its
@@ -73,12 +125,13 @@ struct Delivery {
     key: String,
     /// Whether no earlier run can have had `key`.
     is_key_new: bool,
+    allow_unbound_id: bool,
 }
 
 impl Delivery {
     /// Decodes `document`, and checks that there is a gateway to send it to.
     fn parse_advice(&self, document: &RawValue) -> anyhow::Result<Advice> {
-        let advice: Advice = serde_json::from_str(document.get()).map_err(|error| {
+        let advice: Advice = json::from_str(document.get()).map_err(|error| {
             let message = error.to_string();
             // The text before this quotes the value, which can be an amount or a party.
             let start = message.rfind("expected ").filter(|_| message.starts_with("invalid "));
@@ -142,7 +195,11 @@ impl Delivery {
         let has_index =
             self.key.rsplit_once('/').is_some_and(|(_, it)| it.parse::<usize>().is_ok());
         let key = format!("{}{}", self.key, if has_index { "/0" } else { "" });
-        let mut results = client.verify_advices(advices, &key).await?;
+        let create_query = |key| AdviceVerificationQuery {
+            idempotency_key: Some(key),
+            allow_unbound_id: self.allow_unbound_id,
+        };
+        let mut results = client.verify_advices_with_query(advices, &create_query(key)).await?;
         // The advice logs have this key for what release 0.2.0 of the command accepted.
         let former_key = format!("{}/{chunk_index}", self.key);
         let (replays, targets): (Vec<&Advice>, Vec<_>) =
@@ -152,7 +209,8 @@ impl Delivery {
                 })
                 .unzip();
         if !self.is_key_new && !replays.is_empty() {
-            let former_results = client.verify_advices(&replays, &former_key).await?;
+            let former_results =
+                client.verify_advices_with_query(&replays, &create_query(former_key)).await?;
             let receipts = targets.into_iter().zip(former_results).filter(|(_, it)| it.is_ok());
             receipts.for_each(|(target, receipt)| *target = receipt);
         }
@@ -161,7 +219,7 @@ impl Delivery {
 }
 
 pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> anyhow::Result<()> {
-    let VerifyArguments { file, idempotency_key, target } = arguments;
+    let VerifyArguments { file, idempotency_key, allow_unbound_id, target } = arguments;
     let documents = read_documents::<Box<RawValue>>(&file, "advice").await?;
     let (gateways, is_key_new) = (target.open_gateways().await?, idempotency_key.is_none());
     let key = idempotency_key.unwrap_or_else(|| {
@@ -170,7 +228,7 @@ pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> an
         print_notice!("to get the receipts again, repeat the command with --idempotency-key {key}");
         key
     });
-    let delivery = Delivery { gateways, key, is_key_new };
+    let delivery = Delivery { gateways, key, is_key_new, allow_unbound_id };
     let chunks = match documents {
         Documents::Many(chunks) => chunks,
         Documents::Single(document) => {
@@ -179,9 +237,10 @@ pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> an
             let mut row = delivery.verify_advices(0, vec![advice]).await?.remove(0);
             let describe = || format!("advice {} is not confirmed", file.display());
             row.result = Ok(row.result.map_err(remove_index).with_context(describe)?);
-            let column_count = RECEIPT_COLUMNS.len() - 1;
-            let mut rows = RowWriter::open_stdout(format, &RECEIPT_COLUMNS[..column_count])?;
-            rows.write_row(&row.list_cells()[..column_count])?;
+            let columns = select_columns(RECEIPT_COLUMNS, format, true);
+            let mut rows = RowWriter::open_stdout(format, &columns)?;
+            row.print_warnings();
+            rows.write_row(&select_columns(row.list_cells(format), format, true))?;
             return Ok(rows.finish()?);
         }
     };
@@ -189,8 +248,9 @@ pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> an
     let has_failed = std::cell::Cell::new(false);
     let requests = (chunks.take_while(|_| std::future::ready(!has_failed.get())).enumerate())
         .map(async |(index, documents)| delivery.verify_documents(index, documents?).await);
-    let mut results = pin!(requests.buffered(CHUNK_CONCURRENCY));
-    let (mut rows, mut first_error) = (RowWriter::open_stdout(format, &RECEIPT_COLUMNS)?, None);
+    let mut results = pin!(requests.buffered(REQUEST_CONCURRENCY));
+    let columns = select_columns(RECEIPT_COLUMNS, format, false);
+    let (mut rows, mut first_error) = (RowWriter::open_stdout(format, &columns)?, None);
     let (mut count, mut accepted_positions) = (0, HashSet::new());
     while let Some(mut chunk) = results.next().await {
         for row in chunk.iter_mut().flatten() {
@@ -200,7 +260,8 @@ pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> an
             {
                 row.result = Err(Problem::from_replayed_advice(position));
             }
-            rows.write_row(&row.list_cells())?;
+            row.print_warnings();
+            rows.write_row(&select_columns(row.list_cells(format), format, false))?;
             count += 1;
         }
         first_error = first_error.or(chunk.err());
