@@ -9,6 +9,7 @@ use curlew_messages::report::{Acknowledgement, SignedVote, Vote};
 use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
 use curlew_messages::{IndexSet, NodeId, Outcomes};
+use curlew_timers::Backoff;
 
 use crate::StoreCommand;
 use crate::encrypted_answers::EncryptedAnswers;
@@ -182,7 +183,7 @@ pub(crate) fn list_block_batches<'a>(
 #[derive(Default)]
 struct RetryTimer {
     timeout: Option<Timeout>,
-    interval_ms: u64,
+    backoff: Backoff<MIN_RETRY_INTERVAL_MS, MAX_RETRY_INTERVAL_MS>,
 }
 
 impl RetryTimer {
@@ -190,9 +191,7 @@ impl RetryTimer {
     fn poll_expiry(&mut self, now: Now) -> bool {
         let has_expired = self.timeout.is_some_and(|timeout| timeout.has_expired(now));
         if has_expired || self.timeout.is_none() {
-            self.interval_ms =
-                (2 * self.interval_ms).clamp(MIN_RETRY_INTERVAL_MS, MAX_RETRY_INTERVAL_MS);
-            self.timeout = Some(Timeout::start(now, self.interval_ms));
+            self.timeout = Some(Timeout::start(now, self.backoff.next_delay_ms()));
         }
         has_expired
     }

@@ -4,24 +4,22 @@ use std::time::Duration;
 
 use crate::ClientError;
 
-const FIRST_DELAY: Duration = Duration::from_millis(50);
-const MAX_DELAY: Duration = Duration::from_secs(2);
+const MIN_DELAY_MS: u64 = 50;
+const MAX_DELAY_MS: u64 = 2000;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
 
 /// Exponential backoff with jitter, so that requests that failed together do not retry together.
 #[derive(Default)]
-pub(crate) struct Backoff {
-    delay: Duration,
-}
+pub(crate) struct Backoff(curlew_timers::Backoff<MIN_DELAY_MS, MAX_DELAY_MS>);
 
 impl Backoff {
     /// Returns the delay after a failure with `error`. It is never shorter than `Retry-After`.
     pub fn compute_delay(&mut self, error: &ClientError) -> Duration {
-        self.delay = (self.delay * 2).clamp(FIRST_DELAY, MAX_DELAY);
+        let delay = self.0.next_delay();
         let minimum = match error {
             ClientError::Rejected { retry_after: Some(delay), .. } => MAX_RETRY_AFTER.min(*delay),
-            _ => self.delay / 2,
+            _ => delay / 2,
         };
-        minimum + minimum.max(self.delay / 2).mul_f64(rand::random())
+        minimum + minimum.max(delay / 2).mul_f64(rand::random())
     }
 }

@@ -35,6 +35,7 @@ mod verdict_durability;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_follower::pacing::Now;
 use curlew_follower::recency::ReadBarrier;
 use curlew_indexer::index::Index;
 use curlew_messages::entry::Tag;
@@ -43,6 +44,7 @@ use curlew_messages::relay::TunnelEvent;
 use curlew_messages::shards::ReplicaId;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
+use curlew_timers::TimerTable;
 
 use self::admission::Admitter;
 pub use self::admission::{Admission, Rejection};
@@ -77,6 +79,23 @@ use self::verdict_durability::{DurabilityContext, VerdictDurability};
 /// How often retransmissions and the follower's timers are checked.
 const TICK_INTERVAL_MS: u64 = 100;
 
+/// What the gateway waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timer {
+    /// The next round of retransmissions and heartbeats.
+    Tick,
+    /// The follower's request for a late block.
+    Block,
+    /// The next request for the member's totals.
+    Totals,
+    /// The next submission of queued payments.
+    Submission,
+    /// The signature check of the queued votes.
+    Votes,
+    /// The next round of updates for the clients.
+    Publication,
+}
+
 /// The state machine.
 pub struct Gateway {
     keys: MemberKeys,
@@ -87,7 +106,7 @@ pub struct Gateway {
     totals: TotalsFetcher,
     last_request_id: RequestId,
     client_outputs: Vec<ClientOutput>,
-    tick_due_ms: u64,
+    timers: TimerTable<Timer>,
     outbox: Outbox,
 }
 
@@ -109,6 +128,8 @@ impl Gateway {
         let ledger =
             LedgerView::open(network, member, replicas, nonce, node_index, index, &mut outbox)?;
         let index = ledger.index_writer.index();
+        let mut timers = TimerTable::default();
+        timers.set(Timer::Tick, 0);
         Ok(Self {
             keys,
             submissions: Submissions::default(),
@@ -118,7 +139,7 @@ impl Gateway {
             ledger,
             last_request_id: RequestId::default(),
             client_outputs: Vec::new(),
-            tick_due_ms: 0,
+            timers,
             outbox,
         })
     }
@@ -222,6 +243,7 @@ impl Gateway {
     /// Handles the output of a job from [`Self::poll_jobs`].
     pub fn handle_job_output(&mut self, now_ms: u64, output: JobOutput) {
         self.submissions.handle_job_output(now_ms, output, &mut self.ledger, &mut self.outbox);
+        self.set_timers();
     }
 
     /// Starts what is due and writes the index. Call it after each round of input, before
@@ -232,20 +254,10 @@ impl Gateway {
         self.apply_blocks(now_ms)?;
         let now = self.ledger.follower.get_now(now_ms);
         self.durability_context().advance_verdict_queries(now_ms)?;
-        if now_ms >= self.tick_due_ms {
-            self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
-            self.durability_context().advance_unrecorded_verdicts(now)?;
-            if !self.ledger.follower.is_synchronized(now_ms) {
-                self.ledger.activity.suspend_measurement();
-            }
-            self.ledger.follower.handle_timeout(now_ms, &mut self.outbox);
-            self.totals.send_requests(now_ms, &self.ledger.network, &mut self.outbox);
-            self.submissions.resend_submissions(now, &mut self.ledger, &mut self.outbox);
-            self.durability_context().advance_acceptance_relay(now_ms)?;
-            self.ledger.handle_catch_up_tick(now_ms, &mut self.outbox)?;
-            self.replica_context().handle_replica_tick(now_ms)?;
-            self.send_claim(now_ms);
+        if self.timers.take_expired(Timer::Tick, now_ms) {
+            self.handle_tick(now)?;
         }
+        self.totals.send_requests(now_ms, &self.ledger.network, &mut self.outbox);
         self.replica_context().advance_replicas(now_ms)?;
         if self.ledger.session == Session::Opening {
             self.send_claim(now_ms);
@@ -255,18 +267,42 @@ impl Gateway {
             self.submissions.count_queued_votes(now_ms, &mut self.ledger);
         }
         self.replica_context().publish_due_updates(now_ms)?;
-        self.replica_context().advance_replicas(now_ms)
+        self.replica_context().advance_replicas(now_ms)?;
+        self.set_timers();
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, now @ Now { time_ms: now_ms, .. }: Now) -> Result<(), GatewayError> {
+        self.timers.set(Timer::Tick, now_ms + TICK_INTERVAL_MS);
+        self.durability_context().advance_unrecorded_verdicts(now)?;
+        if !self.ledger.follower.is_synchronized(now_ms) {
+            self.ledger.activity.suspend_measurement();
+        }
+        self.ledger.follower.handle_timeout(now_ms, &mut self.outbox);
+        self.submissions.resend_submissions(now, &mut self.ledger, &mut self.outbox);
+        self.durability_context().advance_acceptance_relay(now_ms)?;
+        self.ledger.handle_catch_up_tick(now_ms, &mut self.outbox)?;
+        self.replica_context().handle_replica_tick(now_ms)?;
+        self.send_claim(now_ms);
+        Ok(())
+    }
+
+    /// Sets the timers whose deadlines follow from the state of a part.
+    fn set_timers(&mut self) {
+        let Self { timers, ledger, submissions, totals, .. } = self;
+        timers.set(Timer::Block, ledger.follower.poll_block_timeout());
+        timers.set(Timer::Totals, totals.get_due_time());
+        timers.set(
+            Timer::Submission,
+            submissions.payments.pipeline.get_due_time(ledger.follower.get_block_time()),
+        );
+        timers.set(Timer::Votes, submissions.get_vote_due_time());
+        timers.set(Timer::Publication, submissions.get_publication_due_time());
     }
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
-        let submission_ms =
-            self.submissions.payments.pipeline.get_due_time(self.ledger.follower.get_block_time());
-        let publication_ms = self.submissions.get_publication_due_time();
-        let (block_ms, vote_ms) =
-            (self.ledger.follower.poll_block_timeout(), self.submissions.get_vote_due_time());
-        let due_times = [submission_ms, publication_ms, block_ms, vote_ms];
-        due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
+        self.timers.next_timeout().expect("the tick timer is always set")
     }
 
     /// Removes and returns the frames to send.
@@ -349,7 +385,7 @@ impl Gateway {
     /// Asks the member's other processes to take over the shards. Requests are still answered.
     pub fn start_draining(&mut self) {
         self.replicas.start_draining();
-        self.tick_due_ms = 0;
+        self.timers.set(Timer::Tick, 0);
     }
 
     fn send_claim(&mut self, now_ms: u64) {

@@ -18,6 +18,7 @@ use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent, Post, P
 use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::{Policy, SettlementDate};
+use curlew_timers::Backoff;
 
 use crate::JobRunnerOutput;
 use crate::interruptions::Interruptions;
@@ -28,8 +29,9 @@ use crate::vault::{Row, Vault};
 
 /// A fragment delays the answers behind it on the same connection by at most its own length.
 const MAX_FRAGMENT_BYTES: usize = 256 << 10;
-/// The first delay before a post is repeated; it then doubles, up to a limit.
-pub(crate) const MIN_REPOST_INTERVAL_MS: u64 = 2000;
+/// The bounds of the delay before a post is repeated.
+const MIN_REPOST_INTERVAL_MS: u64 = 2000;
+const MAX_REPOST_INTERVAL_MS: u64 = 4000;
 
 /// An event of a job with its block's height and beacon.
 pub(crate) struct JobEvent {
@@ -42,7 +44,7 @@ pub(crate) struct JobEvent {
 pub(crate) struct PendingPost {
     pub(crate) entry: Bytes,
     pub(crate) due_ms: u64,
-    pub(crate) interval_ms: u64,
+    pub(crate) backoff: Backoff<MIN_REPOST_INTERVAL_MS, MAX_REPOST_INTERVAL_MS>,
 }
 
 /// The state that the job runner shares with its tasks.
@@ -204,9 +206,9 @@ impl Job {
     pub(crate) fn post(&self, body: PostBody) {
         let entry = self.submit_post(body);
         let shared = &mut *self.shared.borrow_mut();
-        let (due_ms, interval_ms) =
-            (shared.now_ms + MIN_REPOST_INTERVAL_MS, MIN_REPOST_INTERVAL_MS);
-        shared.posts.insert(self.id, PendingPost { entry, due_ms, interval_ms });
+        let mut backoff = Backoff::default();
+        let due_ms = shared.now_ms + backoff.next_delay_ms();
+        shared.posts.insert(self.id, PendingPost { entry, due_ms, backoff });
     }
 
     /// Returns the job's next event. Its durable changes are already applied.

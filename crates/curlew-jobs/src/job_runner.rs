@@ -34,8 +34,6 @@ use crate::{census, checkpoint, reaudit, reshare};
 
 /// How long a ledger node has to send a policy or skipped blocks before the next one is asked.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
-/// A post that was lost in an outage of the ledger is repeated within this time of its end.
-const MAX_REPOST_INTERVAL_MS: u64 = 4000;
 
 /// A job's work. It fails only if the vault does.
 type Task = Pin<Box<dyn Future<Output = io::Result<()>>>>;
@@ -244,8 +242,7 @@ impl JobRunner {
         let Shared { posts, outputs, .. } = &mut *self.shared.borrow_mut();
         for post in posts.values_mut().filter(|post| now_ms >= post.due_ms) {
             outputs.push(JobRunnerOutput::Entry(post.entry.clone()));
-            post.interval_ms = MAX_REPOST_INTERVAL_MS.min(2 * post.interval_ms);
-            post.due_ms = now_ms + post.interval_ms;
+            post.due_ms = now_ms + post.backoff.next_delay_ms();
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use curlew_crypto::{Digest, Keystore};
+use curlew_timers::Backoff;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -21,8 +22,9 @@ use crate::socket::{Socket, get_keepalive_time};
 use crate::telemetry::{Metrics, RateLimitedLog};
 use crate::tls::{Handshaker, PROTOCOL_VERSION, Session};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MIN_BACKOFF_MS: u64 = 20;
+const MAX_BACKOFF_MS: u64 = 1000;
+const MAX_BACKOFF: Duration = Duration::from_millis(MAX_BACKOFF_MS);
 
 /// What all tasks of an endpoint use.
 pub(crate) struct Services {
@@ -64,7 +66,7 @@ pub(crate) async fn supervise_link<P: PeerId>(
     mut accepted_sessions: mpsc::Receiver<Box<Session>>,
     services: Arc<Services>,
 ) {
-    let mut backoff = Duration::ZERO;
+    let mut backoff = Backoff::default();
     let mut dialer = link.peer.dial_address.as_deref().map(Dialer::new);
     let mut replacement = None;
     loop {
@@ -107,7 +109,9 @@ pub(crate) async fn supervise_link<P: PeerId>(
             services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));
         }
         if start.elapsed() > MAX_BACKOFF {
-            backoff = MIN_BACKOFF;
+            backoff.reset();
+            // Even the first dial after a disconnection waits.
+            backoff.next_delay();
         }
     }
 }
@@ -117,15 +121,15 @@ async fn dial_until_connected<P: PeerId>(
     link: &Link<P>,
     services: &Services,
     dialer: &mut Option<Dialer>,
-    backoff: &mut Duration,
+    backoff: &mut Backoff<MIN_BACKOFF_MS, MAX_BACKOFF_MS>,
 ) -> Box<Session> {
     let (Some(address), Some(dialer)) = (&link.peer.dial_address, dialer) else {
         return pending().await;
     };
     let mut last_failure = String::new();
     loop {
-        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-        *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        tokio::time::sleep(backoff.delay().mul_f64(rand::random_range(0.5..1.0))).await;
+        backoff.next_delay();
         let attempt = async {
             let socket = services.create_socket(dialer.connect().await?)?;
             services.handshaker.connect(socket, link.peer.public_key, link.peer.instance).await
@@ -138,7 +142,7 @@ async fn dial_until_connected<P: PeerId>(
         services.metrics.record_handshake_failure(&error);
         let failure = error.to_string();
         // Nodes start in any order, so only a failure that persists is logged, and only once.
-        if *backoff == MAX_BACKOFF && failure != last_failure {
+        if backoff.delay() == MAX_BACKOFF && failure != last_failure {
             let name = &link.peer.name;
             services
                 .dial_log

@@ -20,6 +20,7 @@ use curlew_messages::message::{Message, Outbox};
 use curlew_messages::{Committee, Network, NodeId};
 use curlew_proof::authenticator::create_authenticator;
 use curlew_rules::{MemberId, MemberTotals, SettlementDate};
+use curlew_timers::Backoff;
 use itertools::Itertools;
 use zeroize::Zeroizing;
 
@@ -64,7 +65,7 @@ pub(crate) struct TotalsFetcher {
     /// These include the dates that have no vector of the member.
     held_dates: Vec<SettlementDate>,
     request_due_ms: u64,
-    request_interval_ms: u64,
+    backoff: Backoff<MIN_REQUEST_INTERVAL_MS, MAX_REQUEST_INTERVAL_MS>,
 }
 
 impl TotalsFetcher {
@@ -73,7 +74,7 @@ impl TotalsFetcher {
         let HeldDates(held) = index.get_row(Table::Days, HELD_DATES_KEY)?.unwrap_or_default();
         let (dates, held_dates) = Default::default();
         let mut fetcher =
-            Self { member, dates, held_dates, request_due_ms: 0, request_interval_ms: 0 };
+            Self { member, dates, held_dates, request_due_ms: 0, backoff: Backoff::default() };
         fetcher.set_dates(&held);
         Ok(fetcher)
     }
@@ -92,21 +93,30 @@ impl TotalsFetcher {
             let entry = self.dates.entry(fixed.date);
             entry.or_insert_with(|| (fixed.clone(), Progress::Fetching(Vec::new())));
         }
-        (self.request_due_ms, self.request_interval_ms) = (0, MIN_REQUEST_INTERVAL_MS);
+        self.request_due_ms = 0;
+        self.backoff.reset();
+    }
+
+    fn is_fetching(&self) -> bool {
+        self.dates.values().any(|(_, progress)| matches!(progress, Progress::Fetching(_)))
+    }
+
+    /// Returns when to call [`Self::send_requests`].
+    pub(crate) fn get_due_time(&self) -> Option<u64> {
+        self.is_fetching().then_some(self.request_due_ms)
     }
 
     /// Asks every auditor if a vector is missing, since resharing can have moved it to any of them.
     pub(crate) fn send_requests(&mut self, now_ms: u64, network: &Network, outbox: &mut Outbox) {
-        if now_ms >= self.request_due_ms {
-            self.request_due_ms = now_ms + self.request_interval_ms;
-            self.request_interval_ms = MAX_REQUEST_INTERVAL_MS.min(2 * self.request_interval_ms);
+        if self.get_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.request_due_ms = now_ms + self.backoff.next_delay_ms();
             network.auditors().for_each(|auditor| self.send_request(auditor, outbox));
         }
     }
 
     /// Asks `auditor` if a vector is missing.
     pub(crate) fn send_request(&self, auditor: AuditorId, outbox: &mut Outbox) {
-        if self.dates.values().any(|(_, progress)| matches!(progress, Progress::Fetching(_))) {
+        if self.is_fetching() {
             outbox.send(NodeId::Auditor(auditor), &Message::GetTotals);
         }
     }

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use curlew_messages::shards::{ReplicaId, SessionTable, Shard, ShardSet};
+use curlew_timers::Backoff;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::sessions::{ReplicaConfig, Takeover};
@@ -66,7 +67,7 @@ pub(super) struct Failover {
     height: u64,
     /// For how many ticks that height has been unchanged and below another replica's.
     stalled_tick_count: u32,
-    backoff_ms: u64,
+    backoff: Backoff<MIN_BACKOFF_MS, MAX_BACKOFF_MS>,
     backoff_end_ms: u64,
 }
 
@@ -79,7 +80,14 @@ impl Failover {
             partition_tick_count: 0,
         };
         let peers = config.list_peers().map(|peer| (peer, create_health())).collect();
-        Self { config, peers, height: 0, stalled_tick_count: 0, backoff_ms: 0, backoff_end_ms: 0 }
+        Self {
+            config,
+            peers,
+            height: 0,
+            stalled_tick_count: 0,
+            backoff: Backoff::default(),
+            backoff_end_ms: 0,
+        }
     }
 
     /// A heartbeat shows progress only if its sender follows the ledger.
@@ -122,10 +130,10 @@ impl Failover {
     pub(super) fn handle_fencing(&mut self, now_ms: u64) {
         self.peers.values_mut().for_each(|peer| peer.progress_tick_count = 0);
         if !self.is_backing_off(now_ms) {
-            let is_repeated = now_ms < self.backoff_end_ms + 2 * MAX_BACKOFF_MS;
-            let doubled_ms = if is_repeated { 2 * self.backoff_ms } else { 0 };
-            self.backoff_ms = doubled_ms.clamp(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
-            self.backoff_end_ms = now_ms + self.backoff_ms;
+            if now_ms >= self.backoff_end_ms + 2 * MAX_BACKOFF_MS {
+                self.backoff.reset();
+            }
+            self.backoff_end_ms = now_ms + self.backoff.next_delay_ms();
         }
     }
 

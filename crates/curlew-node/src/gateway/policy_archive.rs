@@ -16,6 +16,7 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::codec::Stored;
 use curlew_proof::CompiledPolicy;
 use curlew_rules::Policy;
+use curlew_timers::Backoff;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout_at};
@@ -27,9 +28,10 @@ use super::backend::{Backend, create_unavailable_error, run_blocking};
 /// Around a change of the policy, advices alternate between two versions.
 const CACHE_CAPACITY: usize = 2;
 /// The delay after the first failed pass. It doubles up to [`SCRUB_INTERVAL`].
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MIN_RETRY_DELAY_MS: u64 = 1000;
 /// How often every file is checked.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+const SCRUB_INTERVAL_MS: u64 = 3_600_000;
+const SCRUB_INTERVAL: Duration = Duration::from_millis(SCRUB_INTERVAL_MS);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ArchivedPolicy {
@@ -111,7 +113,8 @@ fn read_policy(path: &Path, version: u64) -> Option<Policy> {
 pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
     let mut readiness = backend.driver.readiness.clone();
     let (mut unchecked_versions, mut next_version) = (Vec::new(), 1);
-    let (mut scrub_time, mut retry_delay) = (Instant::now() + SCRUB_INTERVAL, MIN_RETRY_DELAY);
+    let mut scrub_time = Instant::now() + SCRUB_INTERVAL;
+    let mut backoff = Backoff::<MIN_RETRY_DELAY_MS, SCRUB_INTERVAL_MS>::default();
     loop {
         let (version, _) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
         if Instant::now() >= scrub_time {
@@ -120,7 +123,8 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
         }
         if version >= next_version {
             unchecked_versions.extend(next_version..=version);
-            (next_version, retry_delay) = (version + 1, MIN_RETRY_DELAY);
+            next_version = version + 1;
+            backoff.reset();
         }
         for version in std::mem::take(&mut unchecked_versions).into_iter().rev() {
             if let Err(error) = archive_policy(&backend, version).await {
@@ -130,8 +134,7 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
         }
         let mut due_time = scrub_time;
         if !unchecked_versions.is_empty() {
-            due_time = due_time.min(Instant::now() + retry_delay);
-            retry_delay = SCRUB_INTERVAL.min(2 * retry_delay);
+            due_time = due_time.min(Instant::now() + backoff.next_delay());
         }
         let _ = timeout_at(due_time, readiness.changed()).await;
     }
