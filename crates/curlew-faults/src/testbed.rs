@@ -162,11 +162,12 @@ impl Testbed {
         Ok(())
     }
 
-    /// Kills `nodes` and empties their data directories.
+    /// Kills `nodes`, empties their data directories, and states that their disks are lost.
     pub async fn destroy_nodes(&mut self, nodes: &[Node]) -> anyhow::Result<()> {
         self.kill_nodes(nodes).await?;
         self.open_outages(nodes, Fault::DiskLoss);
-        Ok(nodes.iter().try_for_each(|node| clear_directory(&node.data_directory()))?)
+        nodes.iter().try_for_each(|node| clear_directory(&node.data_directory()))?;
+        self.cluster.accept_disks(nodes).await
     }
 
     /// Starts those of `nodes` that are stopped, and waits until all are ready.

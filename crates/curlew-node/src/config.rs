@@ -13,8 +13,35 @@ use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The file beside a ledger node's key without which it does not vote for a network's first block.
+/// The file beside a new key. Without it a node creates no data directory, and a ledger node does not
+/// vote for a network's first block.
 pub const FIRST_START_FILE_NAME: &str = "first-start";
+/// The content of that file, which is only for its reader.
+pub const FIRST_START_CONTENT: &str =
+    "This node has never run, and may start without data. Leave this file out of backups.\n";
+
+/// The kind of process that a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Orders entries.
+    Ledger,
+    /// Holds shares and signs verdicts.
+    Auditor,
+    /// Serves one member's API.
+    Gateway,
+}
+
+impl Role {
+    /// The role's name, which is also its subcommand.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Ledger => "ledger",
+            Self::Auditor => "auditor",
+            Self::Gateway => "gateway",
+        }
+    }
+}
 
 /// The configuration of `curlew ledger run`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -173,6 +200,15 @@ pub trait ConfigFile: DeserializeOwned {
 }
 
 impl NodeConfig {
+    /// Reads these settings from the configuration of a node of `role`.
+    pub fn load(role: Role, path: &Path) -> anyhow::Result<Self> {
+        Ok(match role {
+            Role::Ledger => LedgerConfig::load(path)?.node,
+            Role::Auditor => AuditorConfig::load(path)?.node,
+            Role::Gateway => GatewayConfig::load(path)?.node,
+        })
+    }
+
     fn paths_mut(&mut self) -> Vec<&mut PathBuf> {
         vec![&mut self.genesis_file, &mut self.key_file, &mut self.data_directory]
     }

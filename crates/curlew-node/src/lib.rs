@@ -5,6 +5,7 @@ mod advice_counters;
 mod auditor;
 mod behaviour;
 pub mod config;
+mod data_directory;
 pub mod distance;
 mod gateway;
 mod ledger;
@@ -17,5 +18,6 @@ mod upgrade;
 
 pub use auditor::run_auditor;
 pub use curlew_consensus::derive_consensus_key;
+pub use data_directory::DataDirectory;
 pub use gateway::{AcceptedAdvice, restore_advices, run_gateway};
 pub use ledger::run_ledger;

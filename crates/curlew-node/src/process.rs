@@ -1,6 +1,5 @@
 //! What the three processes share: their identity, data directory, clock and shutdown.
 
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
@@ -8,14 +7,15 @@ use std::{fs, io};
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_crypto::{Keystore, SoftwareKeystore};
-use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
+use curlew_disk::write_durably;
 use curlew_messages::genesis::Auditor;
 use curlew_messages::{Network, NodeId, ProtocolVersion};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
-use crate::config::NodeConfig;
+use crate::config::{NodeConfig, Role};
+use crate::data_directory::{DataDirectory, OWNER_FILE_NAME};
 use crate::membership::{load_network, load_roster, store_roster, wait_for_admission};
 use crate::upgrade::{DATA_VERSION, pass_barrier};
 
@@ -30,14 +30,16 @@ pub(crate) struct Identity {
 impl Identity {
     /// Finds the node's key in the latest roster that it has on disk, or else waits until the
     /// ledger admits the key. Returns `None` if the process is told to stop first.
-    pub(crate) fn load_or_join(config: &NodeConfig) -> anyhow::Result<Option<Self>> {
-        Self::load_instance(config, 0)
-    }
-
-    /// Like [`Self::load_or_join`], for one of several processes with the same key.
-    pub(crate) fn load_instance(config: &NodeConfig, instance: u8) -> anyhow::Result<Option<Self>> {
+    /// `instance` distinguishes several processes with the same key.
+    pub(crate) fn load_or_join(
+        config: &NodeConfig,
+        role: Role,
+        instance: u8,
+    ) -> anyhow::Result<Option<Self>> {
         let network = load_later_roster(load_network(&config.genesis_file)?.into(), config)?;
         let keystore = Arc::new(SoftwareKeystore::open(&config.key_file)?);
+        // Without its volume, a node may lack the roster that has its key.
+        DataDirectory::new(config, role).require_data(&network)?;
         // Consensus needs the previous key of a ledger node until the epoch with its new key starts.
         let is_serving =
             |&firm: &_| network.get_serving_ledger_key(firm) == Some(keystore.public_key());
@@ -83,30 +85,40 @@ impl Identity {
         anyhow::anyhow!("key_file holds the key of {}, expected {expected_role}", self.get_name())
     }
 
-    /// Creates `directory` for this node, or checks that an existing one is this node's. If it is of
+    /// Marks a new data directory as this node's, or checks that an existing one is. If it is of
     /// the previous release, waits until the ledger is upgraded. The caller may then migrate it.
-    pub(crate) fn claim_data_directory(&self, directory: &Path) -> anyhow::Result<()> {
-        self.claim_data_directory_with(directory, |_| pass_barrier(self, None))
+    pub(crate) fn claim_data_directory(&self, config: &NodeConfig) -> anyhow::Result<()> {
+        self.claim_data_directory_with(config, |_| pass_barrier(self, None))
     }
 
     /// Like [`Self::claim_data_directory`], with `prepare_upgrade` in place of the wait. It gets the
     /// version of the data, or `None` if the `owner` file is lost and the data may be of any release.
     pub(crate) fn claim_data_directory_with(
         &self,
-        directory: &Path,
+        config: &NodeConfig,
         prepare_upgrade: impl FnOnce(Option<u32>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let format_owner =
             |version| format!("curlew-data-{version} {} {}", self.network.id(), self.get_name());
         let owner = format_owner(DATA_VERSION);
-        let path = directory.join("owner");
+        let role = match self.node {
+            NodeId::Ledger(_) => Role::Ledger,
+            NodeId::Auditor(_) => Role::Auditor,
+            _ => Role::Gateway,
+        };
+        let (directory, disk) = (&config.data_directory, DataDirectory::new(config, role));
+        let path = directory.join(OWNER_FILE_NAME);
         let claim = || {
             let content = match fs::read(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
                 result => result?,
             };
             let stored = load_roster(&self.network, directory)?;
-            match decode_marker(&content) {
+            let marker = decode_marker(&content);
+            if marker.is_none_or(|actual| (1..=DATA_VERSION).any(|it| actual == format_owner(it))) {
+                disk.refuse_replaced_disk()?;
+            }
+            match marker {
                 Some(actual)
                     if let Some(version) =
                         (1..DATA_VERSION).find(|&it| actual == format_owner(it)) =>
@@ -120,20 +132,19 @@ impl Identity {
                 }
                 None => {
                     // Only this release stores a roster with the latest protocol version.
-                    if stored.protocol_version() < ProtocolVersion::LATEST
-                        && has_node_data(directory)?
-                    {
+                    if stored.protocol_version() < ProtocolVersion::LATEST && disk.has_store()? {
                         prepare_upgrade(None)?;
                     }
                     write_durably(&path, encode_marker(&owner).as_bytes())?;
                 }
             }
+            disk.record_use()?;
             if stored.roster_id().version < self.network.roster_id().version {
                 store_roster(&self.network, directory)?;
             }
-            Ok(())
+            anyhow::Ok(())
         };
-        claim().with_context(|| format!("cannot use data_directory {}", directory.display()))
+        claim().with_context(|| disk.describe_failure())
     }
 }
 
@@ -141,12 +152,6 @@ impl Identity {
 fn load_later_roster(network: Arc<Network>, config: &NodeConfig) -> anyhow::Result<Arc<Network>> {
     let stored = load_roster(&network, &config.data_directory)?.into();
     Ok(std::cmp::max_by_key(stored, network, |it| it.roster_id().version))
-}
-
-/// Every role of every release has a subdirectory in its data `directory`.
-fn has_node_data(directory: &Path) -> io::Result<bool> {
-    let names = ignore_missing(SystemDisk.list_file_names(directory))?.unwrap_or_default();
-    Ok(names.iter().any(|name| name != "lost+found" && directory.join(name).is_dir()))
 }
 
 /// The nice value of a background thread.

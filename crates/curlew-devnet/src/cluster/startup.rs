@@ -93,6 +93,13 @@ impl LocalCluster {
         self.supervise_start(nodes, become_ready).await
     }
 
+    /// States that the disks of `nodes` are lost, so that they may start without their data. It
+    /// changes no disk that its node would run on anyway.
+    pub async fn accept_disks(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let _lock = lock_cluster(&self.layout).await?;
+        nodes.iter().try_for_each(Node::accept_disk)
+    }
+
     /// Has the ledger record the addresses that [`reserve_addresses`] changed outside the genesis.
     async fn publish_addresses(&self) -> anyhow::Result<()> {
         let cluster = Self::open(&self.layout.0)?;

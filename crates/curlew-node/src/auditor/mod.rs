@@ -19,7 +19,7 @@ use self::job_thread::JobThread;
 use self::store_thread::StoreThread;
 use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
-use crate::config::AuditorConfig;
+use crate::config::{AuditorConfig, Role};
 use crate::links::{relay_frame, send_frames, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
@@ -32,11 +32,13 @@ const MAX_SWAP_FRAME_BYTES: usize = 64;
 
 /// Runs an auditor.
 pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
-    let Some(identity) = Identity::load_or_join(&config.node)? else { return Ok(()) };
+    let Some(identity) = Identity::load_or_join(&config.node, Role::Auditor, 0)? else {
+        return Ok(());
+    };
     let NodeId::Auditor(id) = identity.node else {
         return Err(identity.create_role_error("an auditor"));
     };
-    identity.claim_data_directory(&config.node.data_directory)?;
+    identity.claim_data_directory(&config.node)?;
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
     log_corruption(&recovery.corruption);

@@ -57,7 +57,7 @@ use self::replica_links::start_replica_endpoint;
 pub use self::storage::restore_advices;
 use self::storage::{Storage, run_with_storage};
 use crate::behaviour::Hooks;
-use crate::config::{ConfigFile, GatewayConfig};
+use crate::config::{ConfigFile, GatewayConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::Monitor;
@@ -76,7 +76,7 @@ pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
     let api_settings = ApiSettings::new(config_file, &config);
     let Some((identity, member)) = load_identity(&config)? else { return Ok(()) };
     let keys = open_member_keys(&identity, member, &config)?;
-    identity.claim_data_directory(&config.node.data_directory)?;
+    identity.claim_data_directory(&config.node)?;
     // It outlives each runtime, so that a signal during a restart is not lost.
     let mut shutdown = pin!(wait_for_shutdown());
     run_with_storage(&config, &identity, member, |storage| {
@@ -97,7 +97,9 @@ pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
 /// Returns the process's identity and its member, or `None` if it is told to stop before it has one.
 fn load_identity(config: &GatewayConfig) -> anyhow::Result<Option<(Identity, MemberId)>> {
     let replica = config.to_replica_config()?.own;
-    let Some(identity) = Identity::load_instance(&config.node, replica.0)? else { return Ok(None) };
+    let Some(identity) = Identity::load_or_join(&config.node, Role::Gateway, replica.0)? else {
+        return Ok(None);
+    };
     let NodeId::Gateway(member) = identity.node else {
         return Err(identity.create_role_error("a member's gateway"));
     };

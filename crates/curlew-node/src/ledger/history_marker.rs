@@ -17,21 +17,21 @@ const CONTENT: &str =
     "The ledger of this network has started. Keep this file beside the node's key.\n";
 
 /// The files beside the node's key that say whether the ledger has started.
-pub(super) struct HistoryMarker {
+pub(crate) struct HistoryMarker {
     first_start_path: PathBuf,
     /// It overrides a copy of the other file that a restore brings back.
     started_path: PathBuf,
 }
 
 impl HistoryMarker {
-    pub(super) fn new(config: &NodeConfig, network: &Network) -> Self {
+    pub(crate) fn new(config: &NodeConfig, network: &Network) -> Self {
         Self {
             first_start_path: config.key_file.with_file_name(FIRST_START_FILE_NAME),
             started_path: config.key_file.with_file_name(format!("started-{}", network.id())),
         }
     }
 
-    pub(super) fn may_start_history(&self) -> bool {
+    pub(crate) fn is_first_start(&self) -> bool {
         self.first_start_path.exists() && !self.started_path.exists()
     }
 

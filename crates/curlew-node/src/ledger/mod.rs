@@ -36,7 +36,7 @@ use tokio::sync::{mpsc, watch};
 use tracing::info;
 
 use self::activation::request_activation;
-use self::history_marker::HistoryMarker;
+pub(crate) use self::history_marker::HistoryMarker;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
@@ -45,7 +45,7 @@ use self::wall_clock::attest_time;
 use self::witness::WitnessDriver;
 use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
-use crate::config::LedgerConfig;
+use crate::config::{LedgerConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::{Monitor, NodeStatus, Sample};
@@ -58,12 +58,14 @@ const _: () = assert!(MAX_FIRM_COUNT <= curlew_consensus::MAX_NODE_COUNT);
 
 /// Runs a ledger node.
 pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
-    let Some(identity) = Identity::load_or_join(&config.node)? else { return Ok(()) };
+    let Some(identity) = Identity::load_or_join(&config.node, Role::Ledger, 0)? else {
+        return Ok(());
+    };
     let NodeId::Ledger(firm) = identity.node else {
         return Err(identity.create_role_error("a ledger node"));
     };
     let directory = &config.node.data_directory;
-    identity.claim_data_directory_with(directory, |version| {
+    identity.claim_data_directory_with(&config.node, |version| {
         upgrade::prepare_upgrade(&config, &identity, version)
     })?;
     info!(name = identity.get_name(), "starting");

@@ -27,7 +27,7 @@ pub(super) fn configure_consensus(
     consensus_config.bootstrap_peers = list_local_peers(network);
     consensus_config.previous_identities = network.list_ledger_keys(firm);
     consensus_config.has_history = network.roster_id().version > 0
-        || !HistoryMarker::new(&config.node, network).may_start_history();
+        || !HistoryMarker::new(&config.node, network).is_first_start();
     consensus_config.added_delay = *ONE_WAY_DELAY;
     consensus_config
 }

@@ -6,34 +6,13 @@ use std::path::PathBuf;
 use curlew_messages::Network;
 use curlew_messages::roster::Status;
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
+use curlew_node::DataDirectory;
 use curlew_node::config::NodeConfig;
-use serde::{Deserialize, Serialize};
+pub use curlew_node::config::Role;
+use serde::Deserialize;
 
 use super::files::read_toml;
 use super::pid_file::PidFile;
-
-/// The kind of process that a node is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Orders entries.
-    Ledger,
-    /// Holds shares and signs verdicts.
-    Auditor,
-    /// Serves one member's API.
-    Gateway,
-}
-
-impl Role {
-    /// The role's name, which is also its subcommand.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Ledger => "ledger",
-            Self::Auditor => "auditor",
-            Self::Gateway => "gateway",
-        }
-    }
-}
 
 /// One process of a local cluster.
 #[derive(Clone, Debug)]
@@ -75,6 +54,12 @@ impl Node {
     /// Reads the path of the node's key from its configuration.
     pub fn read_key_file(&self) -> anyhow::Result<PathBuf> {
         Ok(self.directory.join(self.read_common_config()?.key_file))
+    }
+
+    /// States that the node's disk is lost, unless the node would run on its data directory anyway.
+    pub fn accept_disk(&self) -> anyhow::Result<()> {
+        let config = NodeConfig::load(self.role, &self.config_file())?;
+        DataDirectory::new(&config, self.role).accept_disk().map(drop)
     }
 
     fn read_common_config(&self) -> anyhow::Result<NodeConfig> {

@@ -10,9 +10,9 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::genesis::{Firm, Member};
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_node::config::{
-    AuditorConfig, FIRST_START_FILE_NAME, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig,
-    ReplicaAddresses, get_default_block_interval_growth_ms, get_default_block_interval_ms,
-    get_default_thread_count,
+    AuditorConfig, FIRST_START_CONTENT, FIRST_START_FILE_NAME, GatewayConfig, LedgerConfig,
+    NodeConfig, OperatorConfig, ReplicaAddresses, get_default_block_interval_growth_ms,
+    get_default_block_interval_ms, get_default_thread_count,
 };
 
 use super::files::{copy_file, create_key_file, write_file, write_secret_file, write_toml};
@@ -20,8 +20,6 @@ use super::public_part::PublicAuditor;
 use super::{Endpoint, Layout, Node, PublicPart};
 
 const KEY_FILE_NAME: &str = "node.key";
-const FIRST_START_CONTENT: &str =
-    "This ledger node may start a new ledger. Leave this file out of backups.\n";
 
 /// The nodes of an audit firm.
 #[derive(Debug)]
@@ -61,10 +59,6 @@ pub fn provision_firm(layout: &Layout, plan: &FirmPlan) -> anyhow::Result<Public
         block_interval_growth_ms: get_default_block_interval_growth_ms(),
     };
     write_toml(&node.config_file(), &ledger_config)?;
-    // A restored key may belong to a ledger that has started.
-    if !node.directory.join(KEY_FILE_NAME).exists() {
-        write_file(&node.directory.join(FIRST_START_FILE_NAME), FIRST_START_CONTENT)?;
-    }
     let ledger_keystore = open_node_keystore(&node)?;
 
     let operator_file = layout.operator_config_file(name);
@@ -146,6 +140,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
         write_toml(&node.config_file(), &gateway_config)?;
         write_file(&node.directory.join(gateway_config.tls_certificate_file), &certificate)?;
         write_secret_file(&node.directory.join(gateway_config.tls_key_file), &tls_key)?;
+        allow_first_start(&node)?;
         match index {
             0 => drop(open_keystore(&first_key_file)?),
             _ => copy_file(&first_key_file, &node.directory.join(KEY_FILE_NAME))?,
@@ -187,7 +182,16 @@ fn create_node_config(
 }
 
 fn open_node_keystore(node: &Node) -> anyhow::Result<SoftwareKeystore> {
+    allow_first_start(node)?;
     open_keystore(&node.directory.join(KEY_FILE_NAME))
+}
+
+/// Call it before the node's key is created. A key that exists may be restored, and have data.
+fn allow_first_start(node: &Node) -> anyhow::Result<()> {
+    if !node.directory.join(KEY_FILE_NAME).exists() {
+        write_file(&node.directory.join(FIRST_START_FILE_NAME), FIRST_START_CONTENT)?;
+    }
+    Ok(())
 }
 
 /// Opens `key_file`, or creates it if it is absent.

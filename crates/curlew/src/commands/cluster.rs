@@ -27,7 +27,13 @@ pub enum ClusterCommand {
     /// Show every node's process and readiness
     Status(DirectoryArgument),
     /// Start stopped nodes
-    Start(NodeArguments),
+    Start {
+        #[command(flatten)]
+        nodes: NodeArguments,
+        /// State that the disks of these nodes are lost, so that they may start without their data
+        #[arg(long)]
+        disk_lost: bool,
+    },
     /// Stop nodes; their data stays
     Stop(NodeArguments),
     /// Stop every node; the data stays
@@ -79,9 +85,9 @@ pub async fn run_cluster_command(
             let status = LocalCluster::open(&directory.path)?.get_status().await?;
             return Ok(print_status(&status, output.unwrap_or(Format::Json))?);
         }
-        ClusterCommand::Start(arguments) => {
-            run_until_signal(run_start(&arguments)).await?;
-            (arguments.directory, Some(arguments.names), "running")
+        ClusterCommand::Start { nodes, disk_lost } => {
+            run_until_signal(run_start(&nodes, disk_lost)).await?;
+            (nodes.directory, Some(nodes.names), "running")
         }
         ClusterCommand::Stop(NodeArguments { directory, names }) => {
             stop_nodes(&LocalCluster::open(&directory.path)?.select_nodes(&names)?)?;
@@ -133,9 +139,16 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn run_start(NodeArguments { directory, names }: &NodeArguments) -> anyhow::Result<()> {
+async fn run_start(
+    NodeArguments { directory, names }: &NodeArguments,
+    is_disk_lost: bool,
+) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&directory.path)?;
-    for node in cluster.start_nodes(&cluster.select_nodes(names)?).await? {
+    let nodes = cluster.select_nodes(names)?;
+    if is_disk_lost {
+        cluster.accept_disks(&nodes).await?;
+    }
+    for node in cluster.start_nodes(&nodes).await? {
         print_notice!("warning: {} is running but not ready yet", node.name);
     }
     Ok(())

@@ -114,7 +114,7 @@ fn advice_of_either_version_verifies_while_no_ledger_node_runs() {
     cluster.run_command("cluster stop m02").expect_success();
     let directory = cluster.get_path("cluster/nodes/m02/data");
     std::fs::remove_dir_all(&directory).unwrap();
-    cluster.run_command("cluster start m02").expect_success();
+    cluster.run_command("cluster start m02 --disk-lost").expect_success();
     wait_until("the receiver has both policies, unasked", || {
         ["policies/1", "policies/2"].iter().all(|name| directory.join(name).exists()).then_some(())
     });

@@ -180,7 +180,7 @@ fn closed_day_refuses_late_transactions_and_keeps_its_results() {
     cluster.run_command("cluster stop m01").expect_success();
     let gateway = cluster.open_cluster().select_nodes(&["m01"]).unwrap().remove(0);
     std::fs::remove_dir_all(gateway.data_directory()).unwrap();
-    cluster.run_command("cluster start m01").expect_success();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
     check_results();
 
     // The refusal leaves the payment id free.

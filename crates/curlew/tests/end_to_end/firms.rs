@@ -125,6 +125,7 @@ fn network_works_after_every_firm_has_rotated_its_keys() {
     // Neither node knows a current ledger key but through the roster beside the genesis.
     cluster.run_command("cluster stop f04-ledger").expect_success();
     std::fs::remove_dir_all(cluster.get_path("cluster/nodes/f04-ledger/data")).unwrap();
+    cluster.open_cluster().get_node("f04-ledger").unwrap().accept_disk().unwrap();
     cluster.run_command("cluster up").expect_success();
     cluster.run_command("cluster stop f01-ledger f02-ledger").expect_success();
     let last = submit_payments(&cluster, last_seed.into_inner() + 1);
@@ -192,6 +193,7 @@ fn ledger_nodes_that_all_restart_empty_wait_for_the_history() {
         assert!(!node.directory.join("first-start").exists(), "{}", node.name);
         // The files of the set-up are copied over the node's directory.
         std::fs::write(node.directory.join("first-start"), "").unwrap();
+        node.accept_disk().unwrap();
     }
     // In the second case a node has only its key and its configuration.
     for removed_names in [vec![], vec!["first-start", &marker_name]] {

@@ -55,7 +55,7 @@ fn resubmission_returns_the_same_results_and_other_content_conflicts() {
     cluster.run_command("cluster stop m01").expect_success();
     let gateway = cluster.open_cluster().select_nodes(&["m01"]).unwrap().remove(0);
     std::fs::remove_dir_all(gateway.data_directory()).unwrap();
-    cluster.run_command("cluster start m01").expect_success();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
     check_idempotency("after-disk-loss");
 
     assert_eq!(cluster.wait_for_listing(305).len(), 305);

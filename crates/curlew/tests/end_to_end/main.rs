@@ -8,6 +8,7 @@ mod bad_input;
 mod certificates;
 mod cluster;
 mod compliance;
+mod data_directories;
 mod days;
 mod demo;
 mod deployment;

@@ -95,6 +95,7 @@ fn shares_and_certificates_outlive_their_auditors() {
     let address = rows[2]["address"].as_str().unwrap();
     let _listener = wait_until("the port is free", || TcpListener::bind(address).ok());
     std::fs::remove_dir_all(cluster.get_path("cluster/nodes/m01/data")).unwrap();
+    cluster.open_cluster().get_node("m01").unwrap().accept_disk().unwrap();
     cluster.run_command("cluster up").expect_success();
     let third = submit_payments(&cluster, 3);
     assert!(has_holder(&third, &third_name));

@@ -21,7 +21,7 @@ fn reaudit_reports_the_payments_whose_shares_are_lost_or_expired() {
     for node in cluster.open_cluster().nodes().iter().filter(|it| names.contains(&it.name)) {
         std::fs::remove_dir_all(node.data_directory()).unwrap();
     }
-    cluster.run_command(&format!("cluster start {}", names.join(" "))).expect_success();
+    cluster.run_command(&format!("cluster start {} --disk-lost", names.join(" "))).expect_success();
 
     cluster.write_file("list.txt", "C");
     cluster.run_command("policy set --sanctions list.txt").expect_success();

@@ -60,7 +60,7 @@ fn firm_is_removed_after_a_stranded_drain_of_its_retired_auditor() {
         let directory = cluster.open_cluster().get_node(name).unwrap().data_directory();
         std::fs::remove_dir_all(directory).unwrap();
     }
-    cluster.run_command(&format!("cluster start {}", names.join(" "))).expect_success();
+    cluster.run_command(&format!("cluster start {} --disk-lost", names.join(" "))).expect_success();
     cluster.run_command("auditor replace f08-a1 --wait").expect_error(&["cannot move"]);
     cluster.run_command("auditor replace f08-a1 --wait --lost --force").expect_success();
     assert_eq!(cluster.run_command("firm remove f08 --wait").expect_json()["status"], "retired");

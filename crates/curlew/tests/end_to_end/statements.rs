@@ -31,7 +31,7 @@ fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
     assert!(!has_totals, "a gateway that is down ended the wait for the totals");
     let gateway = cluster.open_cluster().select_nodes(&["m01"]).unwrap().remove(0);
     std::fs::remove_dir_all(gateway.data_directory()).unwrap();
-    cluster.run_command("cluster start m01").expect_success();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
     assert_eq!(["1", "2"].map(submit_balance), [2, 3]);
 
     cluster.write_payments("payment.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-09"]);

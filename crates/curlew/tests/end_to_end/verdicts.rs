@@ -199,7 +199,7 @@ fn gateway_with_an_incomplete_index_does_not_end_the_listing_early() {
     let gateway = cluster.open_cluster().select_nodes(&["m01"]).unwrap().remove(0);
     std::fs::remove_dir_all(gateway.data_directory()).unwrap();
 
-    cluster.run_command("cluster start m01").expect_success();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
     let list_verdicts =
         || cluster.run_offline("verdicts --config cluster/clients/m01.toml --output json");
     let execution = wait_until("the gateway's API responds", || {

@@ -17,7 +17,7 @@ fn day_closes_after_the_write_off_that_the_status_names() {
     for node in cluster.open_cluster().nodes().iter().filter(|it| names.contains(&&*it.name)) {
         std::fs::remove_dir_all(node.data_directory()).unwrap();
     }
-    cluster.run_command(&format!("cluster start {}", names.join(" "))).expect_success();
+    cluster.run_command(&format!("cluster start {} --disk-lost", names.join(" "))).expect_success();
     let mut close_command = cluster.build_cluster_command("day close 2027-01-08");
     let close = std::thread::spawn(move || Execution::from_command(&mut close_command));
     let remedy = wait_until("the status names a write-off", || {

@@ -31,7 +31,7 @@ pub fn wait_for_complete_history(node: &Node) {
 pub fn renew_disk(cluster: &TestCluster, node: &Node) {
     cluster.run_command(&format!("cluster stop {}", node.name)).expect_success();
     fs::remove_dir_all(node.data_directory()).unwrap();
-    cluster.run_command(&format!("cluster start {}", node.name)).expect_success();
+    cluster.run_command(&format!("cluster start {} --disk-lost", node.name)).expect_success();
 }
 
 /// Sets a short block retention, and submits payments of m01 until every ledger node has deleted each

@@ -101,6 +101,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "cluster",
     "init",
     "genesis",
+    "auditor accept-disk",
+    "gateway accept-disk",
     "auditor run",
     "ledger",
     "gateway run",

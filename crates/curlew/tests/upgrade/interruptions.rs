@@ -106,6 +106,7 @@ fn upgrade_survives_crashes_of_every_node_and_lost_disks() {
     // The only snapshots that the empty ledger node can download are those of release 0.1.0.
     for name in ["f02-ledger", "m01"] {
         fs::remove_dir_all(cluster.get_path(format!("cluster/nodes/{name}/data"))).unwrap();
+        cluster.open_cluster().get_node(name).unwrap().accept_disk().unwrap();
     }
     cluster.run_command("cluster up").expect_success();
     check_payments(&cluster);

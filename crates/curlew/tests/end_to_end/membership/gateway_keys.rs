@@ -29,7 +29,7 @@ fn payments_need_the_key_of_their_session_and_survive_rotations_and_an_empty_dis
 
     cluster.run_command("cluster stop m01").expect_success();
     std::fs::remove_dir_all(cluster.get_path("cluster/nodes/m01/data")).unwrap();
-    cluster.run_command("cluster start m01").expect_success();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
     let expect_known = |(payment, advice): &(_, Value)| {
         assert_eq!(
             run_on_payment("submit", *payment, 5).expect_rows()[0]["position"],

@@ -1,0 +1,199 @@
+//! Decides whether a node may run on the disk at its `data_directory`.
+//!
+//! A volume that is not mounted looks like a lost disk. An auditor that ran without it would get
+//! repaired shares, their other holders would erase the previous ones, and the volume's return would
+//! hide the new ones. So a node starts without data only once, and after that only if its operator
+//! accepts the disk. Each accepted disk gets the next number, and the node records beside its key
+//! which one it last ran on.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use curlew_crypto::marker::{decode_marker, encode_marker};
+use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
+use curlew_messages::Network;
+use tracing::warn;
+
+use crate::config::{FIRST_START_CONTENT, FIRST_START_FILE_NAME, NodeConfig, Role};
+use crate::ledger::HistoryMarker;
+
+/// The file that names the network, the node and the format of a data directory.
+pub(crate) const OWNER_FILE_NAME: &str = "owner";
+const NUMBER_FILE_NAME: &str = "disk-number";
+const NUMBER_PREFIX: &str = "curlew-disk-1 ";
+const FIRST_NUMBERED_DATA_VERSION: u32 = 4;
+/// Each role of every release has one of these paths in its data directory.
+const STORE_PATHS: [&str; 3] = ["shares/identity", "consensus/identity", "index"];
+
+/// The `data_directory` of a node, and the files beside its key that describe it.
+pub struct DataDirectory<'a> {
+    config: &'a NodeConfig,
+    role: Role,
+}
+
+impl<'a> DataDirectory<'a> {
+    /// Reads nothing yet.
+    pub fn new(config: &'a NodeConfig, role: Role) -> Self {
+        Self { config, role }
+    }
+
+    /// Lets the node run on the disk, in place of the one that it last ran on. Returns `false`, and
+    /// changes nothing, if the node would run on it anyway. It writes only to the data directory.
+    pub fn accept_disk(&self) -> anyhow::Result<bool> {
+        let accept = || {
+            let is_refused = !self.has_data()? || self.is_replaced()?;
+            if is_refused {
+                let number = self.read_recorded_number()?.saturating_add(1);
+                self.write_disk_number(number)?;
+            }
+            io::Result::Ok(is_refused)
+        };
+        accept().with_context(|| self.describe_failure())
+    }
+
+    /// Creates the directory at the node's first start, and otherwise fails unless it has data.
+    pub(crate) fn require_data(&self, network: &Network) -> anyhow::Result<()> {
+        if self.has_data().with_context(|| self.describe_failure())? {
+            return Ok(());
+        }
+        let (path, remedy) = (self.config.data_directory.display(), self.format_remedy());
+        let first_start_path = self.get_first_start_path();
+        ensure!(
+            HistoryMarker::new(self.config, network).is_first_start()
+                && !self.get_record_path().try_exists()?,
+            "data_directory {path} is missing or has no data of this node. Mount its volume, or \
+             correct the path. If the disk is lost, or the node has never run, {remedy}"
+        );
+        // A file that the node cannot delete would let it start without its volume for ever.
+        if let Err(error) = write_durably(&first_start_path, FIRST_START_CONTENT.as_bytes()) {
+            bail!(
+                "data_directory {path} is missing or has no data of this node, which cannot \
+                 record a first start beside its key ({error}). If it has run before, mount its \
+                 volume. If it has not, or the disk is lost, {remedy}"
+            );
+        }
+        write_number(&self.get_path(NUMBER_FILE_NAME), 1).with_context(|| self.describe_failure())
+    }
+
+    /// Fails if the node is an auditor that has run on a later disk.
+    pub(crate) fn refuse_replaced_disk(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_replaced()?,
+            "it is on a disk that was stated to be lost, and the shares that were stored since are \
+             on the disk that replaced it. Mount that one; a returned volume may be mounted over \
+             it. If that disk is lost, {}",
+            self.format_remedy()
+        );
+        Ok(())
+    }
+
+    /// Records that the node runs on the disk, which must be its own.
+    pub(crate) fn record_use(&self) -> io::Result<()> {
+        let stored = read_number(&self.get_path(NUMBER_FILE_NAME))?;
+        let number = stored.unwrap_or(0).max(self.read_recorded_number()?);
+        if stored != Some(number) {
+            write_number(&self.get_path(NUMBER_FILE_NAME), number)?;
+        }
+        let (record_path, first_start_path) = (self.get_record_path(), self.get_first_start_path());
+        let record = || {
+            if read_number(&record_path)? != Some(number) {
+                write_number(&record_path, number)?;
+            }
+            // A ledger node needs the file until the first block.
+            if self.role != Role::Ledger && first_start_path.exists() {
+                LabeledDisk.remove_file(&first_start_path)?;
+            }
+            io::Result::Ok(())
+        };
+        if let Err(error) = record() {
+            warn!(%error, "cannot record beside key_file which disk the node runs on");
+        }
+        Ok(())
+    }
+
+    /// Whether the directory has a store, which can be of any release.
+    pub(crate) fn has_store(&self) -> io::Result<bool> {
+        self.has_any_path(&STORE_PATHS)
+    }
+
+    pub(crate) fn describe_failure(&self) -> String {
+        format!("cannot use data_directory {}", self.config.data_directory.display())
+    }
+
+    /// Whether the node is an auditor that has run on a later disk. The other roles can obtain again
+    /// what they stored there.
+    fn is_replaced(&self) -> io::Result<bool> {
+        let recorded = self.read_recorded_number()?;
+        Ok(self.role == Role::Auditor && self.read_disk_number()?.is_some_and(|it| it < recorded))
+    }
+
+    /// Other entries, such as `lost+found` or `.snapshot`, are also on an empty volume.
+    fn has_data(&self) -> io::Result<bool> {
+        Ok(self.has_any_path(&[OWNER_FILE_NAME, NUMBER_FILE_NAME])? || self.has_store()?)
+    }
+
+    fn has_any_path(&self, names: &[&str]) -> io::Result<bool> {
+        names.iter().try_fold(false, |found, name| Ok(found || self.get_path(name).try_exists()?))
+    }
+
+    /// If the superuser runs it, the node's user gets the files. That user owns the directory, or else
+    /// the key, since a new directory and the root of a new file system are the superuser's.
+    fn write_disk_number(&self, number: u64) -> io::Result<()> {
+        let (directory, path) = (&self.config.data_directory, self.get_path(NUMBER_FILE_NAME));
+        write_number(&path, number)?;
+        if rustix::process::geteuid().is_root() {
+            let owners = [directory.metadata()?, self.config.key_file.metadata()?];
+            if let Some(owner) = owners.iter().find(|it| it.uid() != 0) {
+                for path in [directory, &path] {
+                    chown(path, Some(owner.uid()), Some(owner.gid()))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns 0 for a disk of an earlier release, and `None` if the number is lost or corrupt.
+    fn read_disk_number(&self) -> io::Result<Option<u64>> {
+        let owner = ignore_missing(fs::read(self.get_path(OWNER_FILE_NAME)))?.unwrap_or_default();
+        let is_unnumbered = (1..FIRST_NUMBERED_DATA_VERSION)
+            .any(|version| owner.starts_with(format!("curlew-data-{version} ").as_bytes()));
+        Ok(read_number(&self.get_path(NUMBER_FILE_NAME))?.or(is_unnumbered.then_some(0)))
+    }
+
+    fn read_recorded_number(&self) -> io::Result<u64> {
+        Ok(read_number(&self.get_record_path())?.unwrap_or(0))
+    }
+
+    fn format_remedy(&self) -> String {
+        format!(
+            "run `curlew {} accept-disk --config FILE` once, or in a local cluster `curlew cluster \
+             start NODE --disk-lost`",
+            self.role.as_str()
+        )
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.config.data_directory.join(name)
+    }
+
+    fn get_record_path(&self) -> PathBuf {
+        self.config.key_file.with_extension("disk")
+    }
+
+    fn get_first_start_path(&self) -> PathBuf {
+        self.config.key_file.with_file_name(FIRST_START_FILE_NAME)
+    }
+}
+
+/// Returns `None` if the file is absent or corrupt.
+fn read_number(path: &Path) -> io::Result<Option<u64>> {
+    let content = ignore_missing(fs::read(path))?.unwrap_or_default();
+    Ok(decode_marker(&content).and_then(|text| text.strip_prefix(NUMBER_PREFIX)?.parse().ok()))
+}
+
+fn write_number(path: &Path, number: u64) -> io::Result<()> {
+    write_durably(path, encode_marker(&format!("{NUMBER_PREFIX}{number}")).as_bytes())
+}

@@ -1,0 +1,201 @@
+//! When a node may start without its data.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+
+use curlew::cluster::{LocalCluster, Node, Topology};
+use curlew_faults::disk::clear_directory;
+
+use crate::harness::{BackgroundProcess, EXECUTABLE, Execution, TestCluster, wait_until};
+
+const PAYMENT_COUNT: usize = 20;
+const UNPRIVILEGED_USER_ID: u32 = 65534;
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::create();
+    cluster.run_command("cluster up --firms 10 --auditors-per-firm 1 --members 3").expect_success();
+    cluster.generate_payments("payments.csv", PAYMENT_COUNT, "");
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    wait_for_holders(&cluster);
+    cluster
+}
+
+fn wait_for_holders(cluster: &TestCluster) {
+    wait_until("every payment has 7 holders", || {
+        let holders = cluster.run_command("holders").expect_json();
+        (holders["transactions_by_live_holder_count"]["7"] == PAYMENT_COUNT).then_some(())
+    });
+}
+
+fn stop_node(cluster: &TestCluster, name: &str) -> Node {
+    cluster.run_command(&format!("cluster stop {name}")).expect_success();
+    cluster.open_cluster().get_node(name).unwrap().clone()
+}
+
+fn start_node(cluster: &TestCluster, node: &Node, options: &str) -> Execution {
+    cluster.run_command(&format!("cluster start {} {options}", node.name))
+}
+
+fn accept_disk(cluster: &TestCluster, node: &Node) -> Execution {
+    let (role, config_file) = (node.role.as_str(), node.config_file());
+    cluster.run_offline(&format!("{role} accept-disk --config {}", config_file.display()))
+}
+
+#[track_caller]
+fn check_missing_data_error(execution: Execution, node: &Node) {
+    let command = format!("curlew {} accept-disk --config", node.role.as_str());
+    let directory = node.data_directory().display().to_string();
+    execution.expect_error(&[&directory, "ount its volume", &command, "--disk-lost"]);
+}
+
+fn list_entries(directory: &Path) -> Vec<walkdir::DirEntry> {
+    walkdir::WalkDir::new(directory).into_iter().flatten().collect()
+}
+
+#[test]
+fn node_without_its_volume_exits_and_creates_nothing() {
+    let cluster = start_cluster();
+    cluster.run_command("auditor add --firm f02 --wait").expect_success();
+    for name in ["f01-a1", "f02-a2", "f03-ledger", "m01"] {
+        let node = stop_node(&cluster, name);
+        let (directory, volume) = (node.data_directory(), cluster.get_path("volume"));
+        fs::rename(&directory, &volume).unwrap();
+        let check_refusal = || {
+            let entry_count = list_entries(&directory).len();
+            check_missing_data_error(start_node(&cluster, &node, ""), &node);
+            assert_eq!(list_entries(&directory).len(), entry_count, "{name}");
+        };
+        check_refusal();
+        check_missing_data_error(cluster.run_command("cluster up"), &node);
+        for subdirectory in ["", "lost+found", ".snapshot"] {
+            fs::create_dir(directory.join(subdirectory)).unwrap();
+            check_refusal();
+        }
+        // The files of the set-up are copied over the node's directory.
+        fs::write(node.directory.join("first-start"), "").unwrap();
+        check_refusal();
+        // Earlier releases left no record, and only a ledger node had `first-start`.
+        fs::remove_file(node.directory.join("node.disk")).unwrap();
+        if name != "f03-ledger" {
+            fs::remove_file(node.directory.join("first-start")).unwrap();
+        }
+        check_refusal();
+
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(&volume, &directory).unwrap();
+        accept_disk(&cluster, &node).expect_error(&["is not lost"]);
+        start_node(&cluster, &node, "").expect_success();
+    }
+    wait_for_holders(&cluster);
+    let status = cluster.run_command("status").expect_json();
+    let campaigns = status["campaigns"].as_array().unwrap();
+    assert!(campaigns.iter().all(|it| !it.to_string().contains("loss")), "{campaigns:?}");
+}
+
+#[test]
+fn statement_of_a_loss_counts_once() {
+    let cluster = start_cluster();
+    for name in ["f01-a1", "f03-ledger", "m01"] {
+        for uses_cluster_command in [true, false] {
+            let node = stop_node(&cluster, name);
+            fs::remove_dir_all(node.data_directory()).unwrap();
+            check_missing_data_error(start_node(&cluster, &node, ""), &node);
+            if !uses_cluster_command {
+                accept_disk(&cluster, &node).expect_success();
+            }
+            let options = if uses_cluster_command { "--disk-lost" } else { "" };
+            start_node(&cluster, &node, options).expect_success();
+            wait_for_holders(&cluster);
+        }
+    }
+    // A statement about an intact disk is not kept for a later start.
+    let node = stop_node(&cluster, "f02-a1");
+    start_node(&cluster, &node, "--disk-lost").expect_success();
+    fs::remove_dir_all(stop_node(&cluster, "f02-a1").data_directory()).unwrap();
+    check_missing_data_error(start_node(&cluster, &node, ""), &node);
+}
+
+#[test]
+fn first_start_resumes_after_a_crash_at_each_step() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    for has_record in [false, true] {
+        fs::write(node.directory.join("first-start"), "").unwrap();
+        if !has_record {
+            fs::remove_file(node.directory.join("node.disk")).unwrap();
+        }
+        start_node(&cluster, &node, "").expect_success();
+        assert!(node.directory.join("node.disk").exists());
+        assert!(!node.directory.join("first-start").exists());
+        stop_node(&cluster, &node.name);
+    }
+}
+
+#[test]
+fn auditor_refuses_a_volume_that_returns_after_its_loss() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    let (directory, other_disk) = (node.data_directory(), cluster.get_path("other-disk"));
+    fs::rename(&directory, &other_disk).unwrap();
+    start_node(&cluster, &node, "--disk-lost").expect_success();
+    let swap_disks = || {
+        wait_for_holders(&cluster);
+        stop_node(&cluster, &node.name);
+        fs::rename(&directory, cluster.get_path("swap")).unwrap();
+        fs::rename(&other_disk, &directory).unwrap();
+        fs::rename(cluster.get_path("swap"), &other_disk).unwrap();
+    };
+    for _ in 0..2 {
+        swap_disks();
+        start_node(&cluster, &node, "").expect_error(&["was stated to be lost", "accept-disk"]);
+        start_node(&cluster, &node, "--disk-lost").expect_success();
+    }
+    wait_for_holders(&cluster);
+}
+
+#[test]
+fn read_only_configuration_creates_no_data_directory() {
+    let cluster = TestCluster::create();
+    // The auditor opens its store without any other node.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let topology = Topology::default();
+    let directory = cluster.get_path("cluster");
+    let creation = LocalCluster::open_or_create(&directory, topology);
+    let node = runtime.block_on(creation).unwrap().get_node("f01-a1").unwrap().clone();
+    fs::create_dir(node.data_directory()).unwrap();
+    // Permissions do not bind the superuser, and another user may be unable to reach the executable.
+    let is_superuser = rustix::process::geteuid().is_root();
+    let executable = cluster.get_path("curlew");
+    fs::hard_link(EXECUTABLE, &executable)
+        .or_else(|_| fs::copy(EXECUTABLE, &executable).map(drop))
+        .unwrap();
+    if is_superuser {
+        for entry in list_entries(&cluster.get_path("")).iter().filter(|it| it.path() != executable)
+        {
+            chown(entry.path(), Some(UNPRIVILEGED_USER_ID), None).unwrap();
+        }
+    }
+    let build_command = || {
+        let mut command = std::process::Command::new(&executable);
+        command.args(["auditor", "run", "--config"]).arg(node.config_file());
+        if is_superuser {
+            command.uid(UNPRIVILEGED_USER_ID);
+        }
+        command
+    };
+    let set_mode = |mode| fs::set_permissions(&node.directory, PermissionsExt::from_mode(mode));
+    set_mode(0o500).unwrap();
+
+    for _ in 0..2 {
+        check_missing_data_error(Execution::from_command(&mut build_command()), &node);
+        accept_disk(&cluster, &node).expect_success();
+        let process = BackgroundProcess::spawn(&mut build_command(), "/dev/null".as_ref());
+        let identity_file = node.data_directory().join("shares/identity");
+        wait_until("the auditor opens its store", || identity_file.exists().then_some(()));
+        drop(process);
+        clear_directory(&node.data_directory()).unwrap();
+    }
+    set_mode(0o700).unwrap();
+}

@@ -1,0 +1,32 @@
+# Who may create a data directory
+
+## Problem
+
+Four of 10 auditors started once without their volumes. Each created an empty directory, the ledger recorded four losses, and the repair
+moved rows onto those directories. When the volumes returned, 17 and 20 of 200 payments were left with 3 holders (two runs). Had the four
+not started, all would have kept 7. Only the systemd unit's `RequiresMountsFor` guarded against it.
+
+## Options
+
+None of the rejected ones was built.
+
+| option | result |
+| --- | --- |
+| The node asks the ledger whether it has run before. | It needs no local file, so it would also cover a fresh copy of `init`'s output. But it needs a new query for each role, a ledger node has nobody to ask, and a node could not even report its error during an outage. |
+| No committee gets more than 2 unconfirmed empty disks. | It keeps the unattended repair, at the cost of a ledger rule and a confirmation that someone must still give. |
+| `run` never creates a directory; a `format` command does. | The simplest rule, but every existing set-up script would stop at its first start. |
+| `run --disk-lost`, refused if the directory has data. | It stays armed in a unit file until the next start, which can be the reboot without the volume. |
+| **A `first-start` file that the node must be able to use up, and a command that starts nothing.** | Chosen. Ledger nodes already had that file. |
+
+## What the first design missed
+
+- A read-only configuration directory keeps `first-start` for ever. The node therefore rewrites the file before it relies on it, and the
+  shipped units now let every role write beside its key.
+- The statement alone leaves the loss in place: a volume that returns after `--disk-lost` hides the repaired rows just the same. Disks
+  therefore have numbers, and an auditor refuses a lower one. That makes the documented return of a volume, which can rescue stranded
+  rows, need a statement too.
+- Any subdirectory used to count as data, which `.snapshot` on an empty volume would have satisfied.
+
+A directory that keeps `owner` and has lost `shares` still starts and is repaired: its volume is present, so nothing can return.
+
+No timer or ledger state was added. Two files were: `disk-number`, and `node.disk` beside the key.
