@@ -11,7 +11,7 @@ use curlew_messages::roster::Status;
 use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening, commit, find_opening};
-use curlew_rules::{Payment, TransactionKind};
+use curlew_rules::{Payment, SizeClass, TransactionKind};
 
 use crate::keys::{MemberKeys, derive_group_key};
 
@@ -132,18 +132,21 @@ impl TaggedPayment {
     }
 
     /// Returns the opening of the attempt in `row`, which was ordered under `policy`, or `None` if it
-    /// has other content. `commitment` selects the group key and the version of the sharing.
+    /// has other content. The `size_class` and `commitment` of the ledger's record select the padding, the
+    /// group key and the version of the sharing.
     pub fn create_opening(
         &self,
         network: &Network,
         keys: &MemberKeys,
         policy: &CompiledPolicy,
         row: &PaymentRow,
+        size_class: SizeClass,
         commitment: Digest,
     ) -> Option<Opening> {
         let seed = self.find_seed(keys, row)?;
         let mut last_opening = None;
-        for payment in self.payment.iter_derivations(network.may_precede_upgrade(row.position)) {
+        let padded = Payment { size_class, ..self.payment.clone() };
+        for payment in padded.iter_derivations(network.may_precede_upgrade(row.position)) {
             for key in keys.iter() {
                 let group_key = derive_group_key(network, &**key, self.get_group());
                 let Ok(opening) = find_opening(policy, &payment, &seed, &group_key, &commitment)
@@ -171,15 +174,18 @@ impl TaggedPayment {
         let seed = self.find_seed(keys, row)?;
         self.payment.iter_derivations(network.may_precede_upgrade(row.position)).find_map(
             |payment| {
-                keys.iter().find_map(|key| {
-                    let group_key = derive_group_key(network, &**key, self.get_group());
-                    let committed = commit(policy, &payment, &seed, &group_key).ok()?;
-                    if hash_leaf(committed.terms(), committed.commitment()) == leaf {
-                        return Some(committed.create_opening());
-                    }
-                    let former = committed.create_opening().to_version_2();
-                    let (terms, commitment) = former.compute_commitment(policy, &payment).ok()?;
-                    (hash_leaf(terms, commitment) == leaf).then_some(former)
+                policy.policy().iter_paddings(&payment).find_map(|payment| {
+                    keys.iter().find_map(|key| {
+                        let group_key = derive_group_key(network, &**key, self.get_group());
+                        let committed = commit(policy, &payment, &seed, &group_key).ok()?;
+                        if hash_leaf(committed.terms(), committed.commitment()) == leaf {
+                            return Some(committed.create_opening());
+                        }
+                        let former = committed.create_opening().to_version_2();
+                        let (terms, commitment) =
+                            former.compute_commitment(policy, &payment).ok()?;
+                        (hash_leaf(terms, commitment) == leaf).then_some(former)
+                    })
                 })
             },
         )

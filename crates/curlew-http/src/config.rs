@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::{Digest, Secret};
-use curlew_rules::{MemberDirectory, MemberId};
+use curlew_rules::{MemberDirectory, MemberId, SizeClass};
 use tokio::sync::watch;
 
 /// The settings of one gateway's API.
@@ -26,6 +26,8 @@ pub struct ApiConfig {
     pub web_listen_address: Option<SocketAddr>,
     /// The member that runs the gateway.
     pub member: MemberId,
+    /// The class to which it pads its payments, unless the policy's minimum is larger.
+    pub size_class: SizeClass,
     /// The members of the network. Each value extends the previous one, and has every member that the
     /// backend has listed.
     pub directory: watch::Receiver<Arc<MemberDirectory>>,

@@ -60,7 +60,7 @@ impl ApiError {
     /// Whether a later roster or policy could make the rejected payment valid.
     pub fn depends_on_ledger(&self) -> bool {
         self.0.kind == ProblemKind::InvalidPayment
-            && matches!(self.0.field.as_deref(), Some("counterparty" | "currency"))
+            && matches!(self.0.field.as_deref(), Some("counterparty" | "currency" | "size_class"))
     }
 
     pub fn from_payment_error(index: usize, error: PaymentError) -> Self {

@@ -10,6 +10,7 @@ use curlew_crypto::{Digest, PublicKey};
 use curlew_gateway::ReplicaConfig;
 use curlew_messages::genesis::Genesis;
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
+use curlew_rules::SizeClass;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,10 @@ pub struct GatewayConfig {
     /// the member to about 20,000 payments a second on a saturated machine.
     #[serde(default = "get_default_thread_count")]
     pub thread_count: NonZeroU8,
+    /// The number of screening keys to which every payment is padded, so that its public size says nothing
+    /// about its parties. All of the member's processes need the same value.
+    #[serde(default = "size_class::get_default", with = "size_class")]
+    pub size_class: SizeClass,
     /// Present if the member runs several gateway processes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<ReplicaAddresses>,
@@ -155,6 +160,24 @@ impl GatewayConfig {
 /// The default of [`GatewayConfig::thread_count`].
 pub const fn get_default_thread_count() -> NonZeroU8 {
     NonZeroU8::new(2).expect("2 is not zero")
+}
+
+/// A [`SizeClass`] as its number of keys.
+mod size_class {
+    use curlew_rules::SizeClass;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn get_default() -> SizeClass {
+        SizeClass::DEFAULT
+    }
+
+    pub fn serialize<S: Serializer>(size_class: &SizeClass, sink: S) -> Result<S::Ok, S::Error> {
+        size_class.key_count().serialize(sink)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(source: D) -> Result<SizeClass, D::Error> {
+        usize::deserialize(source)?.try_into().map_err(serde::de::Error::custom)
+    }
 }
 
 /// The settings that every role has. A node finds its own name by looking its key up in the roster.

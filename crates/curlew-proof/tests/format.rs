@@ -67,6 +67,7 @@ fn commitment_leaf_and_shares_are_stable() {
         settlement_date: SettlementDate(20_000),
         screening_keys: [keys[2]].into_iter().collect(),
         id_digest: Some(Digest([3; 32])),
+        size_class: SizeClass::Two,
     };
     let committed = commit(&policy, &payment, &Secret::from([1; 32]), &create_group_key()).unwrap();
     let commitment = committed.commitment();

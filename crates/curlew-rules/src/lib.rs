@@ -20,6 +20,7 @@ mod policy;
 mod reaudit;
 mod record;
 mod screening;
+mod size_class;
 mod statement;
 mod statement_record;
 mod text_serde;
@@ -35,7 +36,7 @@ pub use member_totals::{CounterpartyTotal, MemberTotals};
 pub use normalization::is_bic;
 pub use outcome::Outcome;
 pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder, is_screened};
-pub use payment::{Payment, PublicTerms, SizeClass, TransactionKind};
+pub use payment::{Payment, PublicTerms, TransactionKind};
 pub use policy::{
     Eligibility, Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
     MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT, PartDifference, Policy, PolicyDifference,
@@ -47,6 +48,7 @@ pub use record::{
     ValidatedFields,
 };
 pub use screening::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
+pub use size_class::{SizeClass, UnknownSizeClass};
 pub use statement::{
     BALANCE_DIGIT_OFFSETS, BALANCE_DIGIT_WEIGHTS, BalanceStatement, MAX_BALANCE, StatementPart,
     combine_balance,

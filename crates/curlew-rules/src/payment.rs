@@ -1,74 +1,18 @@
 //! A payment in the numeric form that the rules are evaluated on.
 
 use std::borrow::Cow;
-use std::cmp::Ordering;
 
 use arrayvec::ArrayVec;
 use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Currency, MAX_SCREENING_KEY_COUNT, MemberId, PaymentKeys, SettlementDate, StatementPart,
+    Currency, MAX_SCREENING_KEY_COUNT, MemberId, PaymentKeys, SettlementDate, SizeClass,
+    StatementPart,
 };
 
 /// The bytes of the fixed fields and of a full set of keys in [`Payment::to_canonical_bytes`].
 const MAX_CANONICAL_BYTES: usize = 19 + 10 * MAX_SCREENING_KEY_COUNT;
-
-/// The number of screening keys that a transaction carries, padding included. Classes are ordered
-/// by that number; the order of the variants is their encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum SizeClass {
-    /// 2 keys.
-    Two,
-    /// 6 keys.
-    Six,
-    /// 12 keys.
-    Twelve,
-    /// 8 keys.
-    Eight,
-    /// 24 keys.
-    TwentyFour,
-    /// 48 keys.
-    FortyEight,
-}
-
-impl SizeClass {
-    /// Every class, indexed by its encoding.
-    pub const ALL: [Self; 6] =
-        [Self::Two, Self::Six, Self::Twelve, Self::Eight, Self::TwentyFour, Self::FortyEight];
-
-    /// The class of [`MAX_SCREENING_KEY_COUNT`] keys.
-    pub const LARGEST: Self = Self::FortyEight;
-
-    /// The number of screening keys in the class.
-    pub const fn key_count(self) -> usize {
-        match self {
-            Self::Two => 2,
-            Self::Six => 6,
-            Self::Eight => 8,
-            Self::Twelve => 12,
-            Self::TwentyFour => 24,
-            Self::FortyEight => MAX_SCREENING_KEY_COUNT,
-        }
-    }
-
-    /// Returns the smallest class that holds `key_count` keys.
-    pub fn find_smallest(key_count: usize) -> Option<Self> {
-        Self::ALL.into_iter().filter(|size_class| size_class.key_count() >= key_count).min()
-    }
-}
-
-impl Ord for SizeClass {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.key_count().cmp(&other.key_count())
-    }
-}
-
-impl PartialOrd for SizeClass {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
 
 /// What the amount of a transaction stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -131,6 +75,9 @@ pub struct Payment {
     pub screening_keys: PaymentKeys,
     /// The hash of the `payment_id`. A part of a statement has none.
     pub id_digest: Option<Digest>,
+    /// The smallest class of its transaction; see [`Policy::select_size_class`](crate::Policy::select_size_class).
+    /// It is no part of the content.
+    pub size_class: SizeClass,
 }
 
 impl Payment {

@@ -291,12 +291,13 @@ impl Policy {
         self.encoding_version > 1
     }
 
-    /// Returns what is public about `payment`, with the smallest allowed size class that fits.
+    /// Returns what is public about `payment`, with the smallest size class that fits, and that both
+    /// the payment and this policy allow.
     pub fn get_public_terms(&self, payment: &Payment) -> Result<PublicTerms, PaymentError> {
         self.get_payment_limit(payment)?;
         payment.screening_keys.check_capacity()?;
-        let key_count =
-            self.get_screening_keys(payment).len().max(self.minimum_size_class.key_count());
+        let minimum_class = self.minimum_size_class.max(payment.size_class);
+        let key_count = self.get_screening_keys(payment).len().max(minimum_class.key_count());
         let size_class = match SizeClass::find_smallest(key_count) {
             // Commitments bind the class, and version 1 had none between 6 and 12 keys.
             Some(SizeClass::Eight) if self.encoding_version == 1 => SizeClass::Twelve,

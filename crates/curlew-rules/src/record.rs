@@ -9,7 +9,7 @@ use crate::amount::parse_payment_amount;
 use crate::{
     AmountError, Currency, CurrencyError, DateError, GUARANTEED_PARTY_COUNT,
     MAX_SCREENING_KEY_COUNT, MemberDirectory, PartyKind, Payment, PaymentKeys, SettlementDate,
-    TransactionKind,
+    SizeClass, TransactionKind,
 };
 
 /// The most characters in a `payment_id`.
@@ -66,6 +66,10 @@ pub struct PaymentRecord {
     /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub message_references: String,
+    /// Submits the payment even if its parties need a larger size class than its member's. Everyone then
+    /// sees that class, which can reveal the receiver. The flag is no part of the content.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_larger_size_class: bool,
 }
 
 /// The fields of a valid [`PaymentRecord`] that need no [`MemberDirectory`].
@@ -127,6 +131,18 @@ pub enum PaymentFault {
         "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names, or fewer if they have both digits and punctuation"
     )]
     TooManyParties,
+    /// The parties do not fit in the size class of the member's payments.
+    #[error(
+        "the payment's parties need size class {required}, expected at most the member's {actual}; set size_class = {required} in the gateway's configuration, which pads all of the member's payments, or set allow_larger_size_class on this payment (curlew submit --allow-larger-size-class), which shows everyone its class and can reveal its receiver",
+        required = .required_class.key_count(),
+        actual = .size_class.key_count()
+    )]
+    SizeClassExceeded {
+        /// The class of the member's payments.
+        size_class: SizeClass,
+        /// The smallest class that holds the payment's keys.
+        required_class: SizeClass,
+    },
     /// Two different screening keys have one fingerprint, which the proof cannot represent.
     #[error("two of the payment's parties have screening keys with the same 61-bit fingerprint")]
     FingerprintCollision,
@@ -181,6 +197,7 @@ impl PaymentRecord {
             settlement_date,
             screening_keys,
             id_digest: Some(Digest::compute("payment/id", &self.payment_id)),
+            size_class: SizeClass::Two,
         })
     }
 

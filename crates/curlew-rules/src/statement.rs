@@ -90,6 +90,7 @@ impl BalanceStatement {
             settlement_date: self.settlement_date,
             screening_keys: PaymentKeys::default(),
             id_digest: None,
+            size_class: crate::SizeClass::Two,
         })
     }
 }

@@ -75,6 +75,43 @@ fn size_class_is_the_smallest_allowed_one_that_fits() {
 }
 
 #[test]
+fn new_payment_has_its_members_class_or_an_error_unless_it_allows_a_larger_one() {
+    use SizeClass::*;
+    for minimum in SizeClass::ALL {
+        let policy = Policy::new(3, [build_row(None, None, 1)], [], minimum).unwrap();
+        for other_count in 0..=46 {
+            let mut record = build_record();
+            [record.debtor, record.creditor] = ["D1", "C1"].map(String::from);
+            record.other_identifiers = (0..other_count).map(|index| format!("A{index}")).collect();
+            let payment = convert_record(&record);
+            let required_class = SizeClass::find_smallest(2 + other_count).unwrap();
+            for member_class in [Two, Eight, Twelve, FortyEight] {
+                let size_class = member_class.max(minimum);
+                let select = |allows| policy.select_size_class(&payment, member_class, allows);
+                let expected = match required_class <= size_class {
+                    true => Ok(size_class),
+                    false => Err(PaymentFault::SizeClassExceeded { size_class, required_class }),
+                };
+                assert_eq!(select(false).map_err(|error| error.fault()), expected);
+                assert_eq!(select(true), Ok(size_class.max(required_class)));
+            }
+        }
+    }
+}
+
+#[test]
+fn size_class_outlasts_a_lower_minimum_and_is_no_content() {
+    let create_policy = |minimum| Policy::new(3, [build_row(None, None, 1)], [], minimum).unwrap();
+    let [before, after] = [SizeClass::TwentyFour, SizeClass::Two].map(create_policy);
+    let payment = convert_record(&build_record());
+    let size_class = before.select_size_class(&payment, SizeClass::Six, false).unwrap();
+    let padded = Payment { size_class, ..payment.clone() };
+    assert_eq!(after.get_public_terms(&padded).unwrap().size_class, SizeClass::TwentyFour);
+    assert_eq!(padded.to_identity_bytes(), payment.to_identity_bytes());
+    assert_eq!(padded.to_canonical_bytes(), payment.to_canonical_bytes());
+}
+
+#[test]
 fn payment_outside_the_policy_is_an_error() {
     let policy = build_policy(&[build_row(None, None, 1)], &[]).unwrap();
     let currency = Currency(*b"USD");

@@ -9,7 +9,7 @@ use curlew_indexer::index::{KeyValueStore, Table};
 use curlew_messages::NodeId;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
-use curlew_rules::{BalanceStatement, MemberId, PaymentRecord, SettlementDate};
+use curlew_rules::{BalanceStatement, MemberId, Payment, PaymentRecord, SettlementDate};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -137,6 +137,7 @@ impl Simulation {
     fn add_payment(&mut self, record: PaymentRecord, resubmission_count: usize) -> MemberId {
         let payment = record.to_payment(&self.fixture.members).expect("the payment is valid");
         let member = payment.member;
+        let payment = Payment { size_class: workload::get_size_class(member), ..payment };
         let keys = self.fixture.get_member_keys(member);
         let tagged = TaggedPayment::new(&self.fixture.network, &keys, &record.payment_id, payment);
         let (state, is_due) = (None, true);

@@ -33,6 +33,11 @@ pub fn create_policy(member_count: usize, random: &mut impl Rng) -> Policy {
         .expect("the policy is within the limits")
 }
 
+/// Returns the class to which `member` pads its payments. Those with more keys take a larger one.
+pub(crate) fn get_size_class(member: MemberId) -> SizeClass {
+    [SizeClass::Two, SizeClass::DEFAULT, SizeClass::Six][usize::from(member.0) % 3]
+}
+
 /// Draws a payment of `member`. Amounts and unlisted parties are long random values, so that a
 /// search of stored state for them has no false matches.
 pub(crate) fn create_payment(

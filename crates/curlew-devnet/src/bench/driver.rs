@@ -173,8 +173,13 @@ impl Driver {
         indices: &[u64],
         deadline: Instant,
     ) -> anyhow::Result<Vec<PaymentState>> {
-        let records: Arc<[PaymentRecord]> =
-            indices.iter().map(|&index| self.workload.generate_payment(index)).collect();
+        let records: Arc<[PaymentRecord]> = indices
+            .iter()
+            .map(|&index| PaymentRecord {
+                allow_larger_size_class: true,
+                ..self.workload.generate_payment(index)
+            })
+            .collect();
         let mut states = vec![PaymentState::Pending; indices.len()];
         let timeout = deadline.saturating_duration_since(Instant::now());
         let mut batches = client.stream_submission(records.clone(), Wait::Verdict, timeout);

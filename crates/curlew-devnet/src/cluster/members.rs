@@ -1,10 +1,11 @@
-//! The members that a local cluster gains after its genesis.
+//! The members of a local cluster: those that it gains after its genesis, and their size class.
 
-use curlew_node::config::GatewayConfig;
+use curlew_node::config::{ConfigFile, GatewayConfig};
 use curlew_operator::deployment::{Endpoint, MemberPlan, PublicPart, provision_member};
+use curlew_rules::SizeClass;
 
 use super::files::update_toml;
-use super::{LocalCluster, PortReservation, Topology};
+use super::{LocalCluster, PortReservation, Role, Topology, lock_cluster, stop_nodes};
 
 impl LocalCluster {
     /// Creates the files of a member with [`Topology::gateways_per_member`] gateway processes, under the
@@ -22,11 +23,30 @@ impl LocalCluster {
         }));
         let plan = MemberPlan { name, gateways, tls_names: Vec::new(), data_root: None };
         let part = provision_member(&self.layout, &plan)?;
+        let first_gateway = self.layout.describe_gateway(&self.genesis().members[0].name);
+        let size_class = GatewayConfig::load(&first_gateway.config_file())?.size_class;
         for (node, &[web, ..]) in self.layout.list_gateways(&plan.name).iter().zip(addresses) {
             update_toml(&node.config_file(), |config: &mut GatewayConfig| {
-                config.web_listen_address = Some(web)
+                (config.web_listen_address, config.size_class) = (Some(web), size_class)
             })?;
         }
         Ok((part, reservation))
+    }
+
+    /// Gives every gateway `size_class`, and stops those that run with another.
+    pub async fn set_size_class(&self, size_class: SizeClass) -> anyhow::Result<()> {
+        let _lock = lock_cluster(&self.layout).await?;
+        let mut gateways = Vec::new();
+        for node in self.nodes.iter().filter(|node| node.role == Role::Gateway) {
+            if GatewayConfig::load(&node.config_file())?.size_class != size_class {
+                gateways.push(node.clone());
+            }
+        }
+        stop_nodes(&gateways)?;
+        gateways.iter().try_for_each(|node| {
+            update_toml(&node.config_file(), |config: &mut GatewayConfig| {
+                config.size_class = size_class
+            })
+        })
     }
 }

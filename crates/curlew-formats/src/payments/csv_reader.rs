@@ -198,6 +198,7 @@ impl RowConverter {
             address_lines,
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
+            allow_larger_size_class: false,
         };
         // A line break may separate two values or wrap one, so both readings are screened.
         let list_indices = self.other_identifier_indices.iter().chain(&self.other_name_indices);

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use curlew_messages::shards::Shard;
-use curlew_rules::{Payment, PaymentKeys, TransactionKind};
+use curlew_rules::{Payment, PaymentKeys, SizeClass, TransactionKind};
 
 use super::{Admitter, Rejection};
 use crate::reads::lookup::FOREIGN_SHARD_REASON;
@@ -52,6 +52,7 @@ impl Admitter<'_> {
             settlement_date: NO_PAYMENT_DATE,
             screening_keys: PaymentKeys::default(),
             id_digest: None,
+            size_class: SizeClass::Two,
         };
         let tag_payment = |counter: u64| {
             // No valid payment id has a control character.

@@ -8,7 +8,7 @@ use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_rules::{
-    BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
+    BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate, SizeClass,
     TransactionKind,
 };
 use serde::{Deserialize, Serialize};
@@ -189,6 +189,7 @@ struct PaymentLayout {
     )]
     screening_keys: PaymentKeys,
     id_digest: Option<Digest>,
+    size_class: SizeClass,
 }
 
 #[derive(Serialize, Deserialize)]

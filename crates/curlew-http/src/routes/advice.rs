@@ -46,8 +46,12 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     let mut advices = join_results(items.records, proofs, |payment, proof| {
         let version = get_version(&proof);
         let AdviceProof { position, opening, certificate, inclusion } = proof;
-        // The commitment does not bind the references, so the receiver could not verify them.
-        let payment = PaymentRecord { message_references: String::new(), ..payment };
+        // The commitment binds neither of these, so the receiver could not verify them.
+        let payment = PaymentRecord {
+            message_references: String::new(),
+            allow_larger_size_class: false,
+            ..payment
+        };
         Ok(Advice { version, position, payment, opening, certificate, inclusion })
     });
     Ok(Json(match items.is_array {

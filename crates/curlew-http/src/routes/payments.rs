@@ -274,11 +274,15 @@ fn validate_payments(
     let mut payments = Vec::with_capacity(records.len());
     for (index, record) in records.into_iter().enumerate() {
         let placeholder_check = record.check_placeholders();
-        let payment = convert_own_payment(config, index, record)?;
+        let allows_larger_class = record.allow_larger_size_class;
+        let mut payment = convert_own_payment(config, index, record)?;
         let fault = PaymentFault::CurrencyWithoutLimits(payment.payment.currency);
         let policy = policy.ok_or(PaymentError::new("currency", fault));
-        let terms = policy.and_then(|policy| policy.get_public_terms(&payment.payment));
-        let error = placeholder_check.and(terms).err();
+        let size_class = policy.and_then(|policy| {
+            policy.select_size_class(&payment.payment, config.size_class, allows_larger_class)
+        });
+        payment.payment.size_class = size_class.unwrap_or(config.size_class);
+        let error = placeholder_check.and(size_class).err();
         payments.push(NewPayment { error, ..payment });
     }
     Ok(payments)

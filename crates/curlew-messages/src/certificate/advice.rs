@@ -65,15 +65,17 @@ impl AdvisedTransaction {
 
     /// Checks that `payment` and `opening` give the commitment under its `policy`. All 7 share hashes
     /// are recomputed from one sharing, so a match shows that the holders have shares of exactly this
-    /// payment.
+    /// payment. The leaf determines the size class.
     pub fn check_opening(
         &self,
         policy: &CompiledPolicy,
         payment: &Payment,
         opening: &Opening,
     ) -> Result<(), AdviceError> {
-        let is_opened = (opening.compute_commitment(policy, payment))
-            .is_ok_and(|(terms, commitment)| hash_leaf(terms, commitment) == self.leaf);
+        let is_opened = policy.policy().iter_paddings(payment).any(|payment| {
+            (opening.compute_commitment(policy, &payment))
+                .is_ok_and(|(terms, commitment)| hash_leaf(terms, commitment) == self.leaf)
+        });
         (is_opened && payment.member == self.member)
             .then_some(())
             .ok_or(AdviceError::NotOpened(self.position))

@@ -185,10 +185,16 @@ async fn create_certified_proof(
         return Err(BackendError::VerdictPending);
     }
     let policy = backend.policies.load_policy(certificate.claims().policy_version).await?;
-    let (.., commitment) = certificate.get_commitment();
-    let opening =
-        (tagged.create_opening(&backend.identity.network, &backend.keys, &policy, row, commitment))
-            .ok_or(BackendError::Conflict { index: 0 })?;
+    let (_, terms, commitment) = certificate.get_commitment();
+    let opening = (tagged.create_opening(
+        &backend.identity.network,
+        &backend.keys,
+        &policy,
+        row,
+        terms.size_class,
+        commitment,
+    ))
+    .ok_or(BackendError::Conflict { index: 0 })?;
     let transaction = AdvisedTransaction::from_certificate(&certificate);
     transaction
         .open_payment(&backend.identity.network, &policy, &tagged.payment, &opening)

@@ -45,6 +45,7 @@ impl ApiSettings {
             token_digests: config.token_digests,
             web_listen_address: config.web_listen_address,
             member,
+            size_class: config.size_class,
             directory,
             limits: Limits { connection_count, ..limits },
         }

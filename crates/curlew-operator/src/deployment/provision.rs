@@ -14,6 +14,7 @@ use curlew_node::config::{
     NodeConfig, OperatorConfig, ReplicaAddresses, get_default_block_interval_growth_ms,
     get_default_block_interval_ms, get_default_thread_count,
 };
+use curlew_rules::SizeClass;
 
 use super::files::{copy_file, create_key_file, write_file, write_secret_file, write_toml};
 use super::public_part::PublicAuditor;
@@ -131,6 +132,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
             // With a `data_root`, the directory of the configuration may be read-only.
             advice_mirror_directory: data_root.is_none().then(|| "advice-mirror".into()),
             thread_count: get_default_thread_count(),
+            size_class: SizeClass::DEFAULT,
             replicas: (gateways.len() > 1).then(|| ReplicaAddresses {
                 index,
                 listen_address: link.listen_address,

@@ -83,6 +83,7 @@ impl Network {
             settlement_date: SettlementDate(20_000),
             screening_keys: (0..key_count).map(|_| draw_key(&mut self.random)).collect(),
             id_digest: None,
+            size_class: SizeClass::Two,
         }
     }
 

@@ -108,9 +108,8 @@ impl Policy {
         }
         let member_count = usize::from(u16::from_le_bytes(decoder.read_array()?));
         let [minimum_key_count] = decoder.read_array()?;
-        let minimum_size_class = (SizeClass::ALL.into_iter())
-            .find(|size_class| size_class.key_count() == usize::from(minimum_key_count))
-            .ok_or(InvalidEncoding("the minimum size class is unknown"))?;
+        let minimum_size_class = SizeClass::try_from(usize::from(minimum_key_count))
+            .map_err(|_| InvalidEncoding("the minimum size class is unknown"))?;
         let row_count = u32::from_le_bytes(decoder.read_array()?);
         let rows: Vec<_> =
             (0..row_count).map(|_| decoder.read_limit_row()).collect::<Result<_, _>>()?;

@@ -180,8 +180,10 @@ fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice
     let (content_tag, settlement_date) = (tagged.content_tag, tagged.payment.settlement_date);
     let row =
         PaymentRow { content_tag, position, settlement_date, session: session.unwrap(), sequence };
-    let commitment = certificate.proof.inclusion.commitment;
-    let opening = tagged.create_opening(network, &keys, &policy, &row, commitment).unwrap();
+    let inclusion = &certificate.proof.inclusion;
+    let (size_class, commitment) = (inclusion.terms.size_class, inclusion.commitment);
+    let opening =
+        tagged.create_opening(network, &keys, &policy, &row, size_class, commitment).unwrap();
     ReceivedAdvice { transaction, policy, payment: tagged.payment.clone(), opening }
 }
 

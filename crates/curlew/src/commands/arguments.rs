@@ -220,7 +220,7 @@ pub struct PolicyArguments {
     /// Names or identifiers that are cleared as false positives, one a line. It replaces all exemptions
     #[arg(long, value_name = "FILE")]
     exempt: Option<PathBuf>,
-    /// The fewest screening keys that a transaction carries, which hides how many parties it names
+    /// The fewest screening keys that a transaction carries, whatever its member's size class
     #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
     minimum_size_class: Option<SizeClass>,
     /// Allow the new sanctions list to lack up to this many of the keys in force
@@ -268,8 +268,8 @@ pub fn parse_count(minimum: usize, maximum: usize) -> RangedU64ValueParser<usize
 /// Parses the key count of a size class.
 pub fn parse_size_class() -> impl TypedValueParser<Value = SizeClass> {
     PossibleValuesParser::new(["2", "6", "8", "12", "24", "48"]).map(|text| {
-        let mut classes = SizeClass::ALL.into_iter();
-        classes.find(|class| class.key_count().to_string() == text).expect("each value is a class")
+        let key_count: usize = text.parse().expect("each value is a number");
+        key_count.try_into().expect("each value is a class")
     })
 }
 

@@ -25,8 +25,8 @@ pub struct BenchArguments {
     /// Determines the payments; their ids are new in every run
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of parties that each payment names
-    #[arg(long, value_name = "KEYS", default_value = "2", value_parser = parse_size_class())]
+    /// The number of parties that each payment names. It may exceed the members' size class
+    #[arg(long, value_name = "KEYS", default_value = "12", value_parser = parse_size_class())]
     screening_keys: SizeClass,
     /// Send every payment from this member
     #[arg(long, value_name = "NAME")]

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use curlew_messages::genesis::Parameters;
-use curlew_rules::MemberDirectory;
+use curlew_rules::{MemberDirectory, SizeClass};
 
-use super::arguments::{PolicyArguments, TopologyArguments};
+use super::arguments::{PolicyArguments, TopologyArguments, parse_size_class};
 use super::run_until_signal;
 use super::schedule::ScheduleOptions;
 use crate::cluster::{ClusterStatus, LocalCluster, Topology, stop_nodes};
@@ -57,6 +57,10 @@ pub struct UpArguments {
     /// value, and a change restarts its nodes
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1000))]
     round_trip_ms: Option<u16>,
+    /// The number of screening keys to which every gateway pads its payments. The cluster keeps the value,
+    /// and a change restarts its gateways [default: 12]
+    #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
+    size_class: Option<SizeClass>,
     #[command(flatten)]
     policy: PolicyArguments,
     #[command(flatten)]
@@ -126,6 +130,9 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     );
     if let Some(round_trip_ms) = arguments.round_trip_ms {
         cluster.set_round_trip_ms(round_trip_ms).await?;
+    }
+    if let Some(size_class) = arguments.size_class {
+        cluster.set_size_class(size_class).await?;
     }
     cluster.start_all_nodes(update).await?;
     if !arguments.schedule.is_empty() || cluster.genesis().parameters.day_windows.is_none() {

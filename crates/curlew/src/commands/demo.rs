@@ -60,7 +60,12 @@ pub async fn run_demo(arguments: DemoArguments, format: Format) -> anyhow::Resul
     let genesis = cluster.genesis().clone();
     let gateways = Arc::new(Gateways::from_cluster(cluster)?);
     let file = PaymentFile::from_bytes("payments.csv", PAYMENTS);
-    let options = SubmitOptions { wait: Wait::Verdict, rate: None, timeout: VERDICT_TIMEOUT };
+    let options = SubmitOptions {
+        wait: Wait::Verdict,
+        rate: None,
+        timeout: VERDICT_TIMEOUT,
+        allow_larger_size_class: false,
+    };
     let last_position = submit_and_print(gateways.clone(), &file, options, format).await?;
 
     let position = last_position.context("the network refused every payment")?;

@@ -52,6 +52,10 @@ pub struct SubmitArguments {
     /// Send this many payments per second [default: as many as the network takes]
     #[arg(long, value_name = "N", value_parser = parse_rate)]
     rate: Option<f64>,
+    /// Also submit payments that exceed their member's size class. Everyone sees their class, which can
+    /// reveal their receivers
+    #[arg(long)]
+    allow_larger_size_class: bool,
     /// The longest wait for each payment
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
@@ -70,7 +74,8 @@ pub async fn run_submit(arguments: SubmitArguments, format: Format) -> anyhow::R
         gateways.wait_for_members(arguments.timeout).await?;
     }
     let wait = if arguments.wait { Wait::Verdict } else { Wait::Accepted };
-    let options = SubmitOptions { wait, rate: arguments.rate, timeout: arguments.timeout };
+    let SubmitArguments { rate, timeout, allow_larger_size_class, .. } = arguments;
+    let options = SubmitOptions { wait, rate, timeout, allow_larger_size_class };
     submit_and_print(gateways.into(), &file, options, format).await.map(drop)
 }
 

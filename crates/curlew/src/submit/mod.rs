@@ -33,6 +33,8 @@ pub struct SubmitOptions {
     pub rate: Option<f64>,
     /// The longest wait for each payment.
     pub timeout: Duration,
+    /// Sets that field of every payment.
+    pub allow_larger_size_class: bool,
 }
 
 /// Submits the distinct payments of a checked `file`, and passes their reports to `handle_reports`
@@ -77,7 +79,10 @@ pub async fn submit_file(
                 failure = failure.or(error);
             }
             rows = source.take_due_rows(window.get_chunk_size()), if is_sending && window.has_capacity() => match rows {
-                Ok(Some(rows)) => {
+                Ok(Some(mut rows)) => {
+                    for (_, record) in &mut rows {
+                        record.allow_larger_size_class = options.allow_larger_size_class;
+                    }
                     window.record_start(rows.len());
                     in_flight.push_back(tokio::spawn(sender.clone().send_chunk(rows)));
                 }

@@ -44,6 +44,7 @@ mod repeated_files;
 mod replicas;
 mod roster_waits;
 mod screening;
+mod size_classes;
 mod statement_order;
 mod statements;
 mod totals;

@@ -39,7 +39,9 @@ fn large_payments_are_split_into_requests_below_the_body_limit() {
     let row_count = curlew_client::api::MAX_BODY_BYTES / names.len() + 1;
     let rows = (0..row_count).map(|id| format!("\np{id},m01,m02,D,C,1.00,EUR,2027-01-08,{names}"));
     cluster.write_file("p.csv", format!("{PAYMENT_HEADER},other_names{}", String::from_iter(rows)));
-    for command in ["submit p.csv --wait", "advice create p.csv --all --compact"] {
+    for command in
+        ["submit p.csv --wait --allow-larger-size-class", "advice create p.csv --all --compact"]
+    {
         assert_eq!(cluster.run_command(command).expect_rows().len(), row_count, "{command}");
     }
 }

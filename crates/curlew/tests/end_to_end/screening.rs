@@ -34,7 +34,7 @@ fn submit_payments(cluster: &TestCluster, id_prefix: &str) -> Vec<Value> {
         format!("{id_prefix}{index},m01,m02,D1,,1.00,EUR,2027-01-08,{party},{names}\n")
     });
     cluster.write_file("payments.csv", format!("{header}\n{}", String::from_iter(rows)));
-    cluster.run_command("submit payments.csv --wait").expect_rows()
+    cluster.run_command("submit payments.csv --wait --allow-larger-size-class").expect_rows()
 }
 
 /// Sets the policy from `options`, and asserts that `screen`, new payments and a re-audit of

@@ -301,7 +301,7 @@ impl GatewayBackend for TestBackend {
         let create_advice = |new: NewPayment| {
             let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
             let entry = &state.entries[*index];
-            if entry.payment != new.payment {
+            if entry.payment.to_identity_bytes() != new.payment.to_identity_bytes() {
                 return Err(BackendError::Conflict { index: 0 });
             }
             let position = entry.state.get_position().ok_or(BackendError::NotAccepted)?;
