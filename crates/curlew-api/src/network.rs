@@ -27,6 +27,8 @@ pub struct Status {
     /// The payments before this position may be those of release 0.2.0 or earlier. It is 0 in a new
     /// network, and null for a few blocks after an upgrade.
     pub first_revised_position: Option<u64>,
+    /// The same for release 0.3.0, which derived no payment id from a UETR.
+    pub first_uetr_position: Option<u64>,
     /// Present if the gateway cannot confirm that it has the ledger's latest block.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,

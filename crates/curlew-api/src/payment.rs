@@ -251,6 +251,10 @@ pub struct PaymentResult {
     #[serde(flatten)]
     #[schema(value_type = StateDocument)]
     pub state: PaymentState,
+    /// Present if the payments of an earlier release allow no full comparison. The submitted payment repeats one
+    /// in all that was stored then, or it has a UETR and may repeat one under another `payment_id`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub earlier_release: bool,
 }
 
 /// The state of a payment, and what re-audits have found since.
@@ -272,6 +276,9 @@ pub struct PaymentUpdate {
     /// The progress of the payment.
     #[schema(value_type = StateDocument)]
     pub state: PaymentState,
+    /// As in the result of a submission.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub earlier_release: bool,
 }
 
 /// The progress that a submission waits for.
@@ -336,7 +343,7 @@ mod tests {
             .chain([PaymentState::Pending, written_off, unknown])
             .chain(refused.map(PaymentState::Refused))
         {
-            let expected = PaymentResult { payment_id: "a".into(), state };
+            let expected = PaymentResult { payment_id: "a".into(), state, earlier_release: true };
             let text = serde_json::to_string(&expected).unwrap();
             assert_eq!(serde_json::from_str::<PaymentResult>(&text).unwrap(), expected);
         }

@@ -135,12 +135,12 @@ impl Submission {
             ClientError::Connection("the response ended before every payment finished".into())
         })?;
         let mut changes = Vec::with_capacity(updates.len());
-        for PaymentUpdate { index, state } in updates {
+        for PaymentUpdate { index, state, earlier_release } in updates {
             let index = *attempt.indices.get(index).ok_or_else(|| {
                 ClientError::from_response(format!("payment index {index} is out of range"))
             })?;
             if self.record_state(index, state) {
-                changes.push(PaymentUpdate { index, state });
+                changes.push(PaymentUpdate { index, state, earlier_release });
             }
         }
         self.attempt = Some(attempt);

@@ -10,12 +10,12 @@ use std::io::Read;
 
 pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
 pub use csv_writer::PaymentWriter;
-use curlew_rules::PaymentRecord;
+use curlew_rules::{PaymentRecord, is_uetr_id};
 pub use former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use list_cells::format_list_cell;
 
 use crate::source::Source;
-use crate::table::BYTE_ORDER_MARK;
+use crate::table::{BYTE_ORDER_MARK, has_title_word};
 use crate::{InputError, MemberCodes};
 use csv_reader::CsvPayments;
 use iso20022::IsoPayments;
@@ -31,12 +31,22 @@ pub struct PaymentOptions {
 /// What a file says about the identity of a payment besides its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PaymentOrigin {
-    /// The other forms in which releases up to 0.2.0 may have accepted the payment: with the id and the
+    /// The other forms in which earlier releases may have accepted the payment: with the id and the
     /// fields that they derived from the file, or with the padding of its id, which their API kept.
     pub former_records: Vec<PaymentRecord>,
 }
 
 impl PaymentOrigin {
+    /// Returns the form that release 0.3.0 gave `record`, if its UETR identifies it now. That form has the id
+    /// of its message, and is the first of the former records.
+    pub fn get_message_record(&self, record: &PaymentRecord) -> Option<&PaymentRecord> {
+        self.former_records.first().filter(|former| {
+            is_uetr_id(&record.payment_id)
+                && !former.message_references.is_empty()
+                && !former.message_references.ends_with(iso20022::FORMER_REFERENCES_SUFFIX)
+        })
+    }
+
     /// Whether a conversion of `record` to CSV must keep the former records. That of releases up to 0.2.0
     /// removed the padding of an id too, but kept a byte order mark and their reading of the other fields.
     pub fn needs_former_fields(&self, record: &PaymentRecord) -> bool {
@@ -93,7 +103,13 @@ impl<'a> PaymentReader<'a> {
         match &self.format {
             Format::Csv(payments) => payments
                 .ignored_columns()
-                .map(|title| format!("column {title:?} is ignored"))
+                .map(|title| match has_title_word(title, &["uetr"]) {
+                    true => format!(
+                        "column {title:?} is ignored: only payment_id identifies a payment, and that of \
+                         an ISO 20022 transaction is pacs.008:UETR or pacs.009:UETR"
+                    ),
+                    false => format!("column {title:?} is ignored"),
+                })
                 .collect(),
             Format::Iso20022(payments) => payments.get_warnings(),
         }

@@ -5,7 +5,7 @@ mod common;
 use std::collections::HashMap;
 
 use common::read_records;
-use curlew_formats::{PaymentOptions, read_payments};
+use curlew_formats::{LocatedPayment, PaymentOptions, read_payments};
 
 /// Returns the ids of a message with one transaction for each content of `PmtId`.
 fn read_ids(business_id: &str, message_id: &str, references: &[&str]) -> Vec<String> {
@@ -98,4 +98,67 @@ fn former_record_of_a_table_has_the_lists_of_release_0_2_0() {
         assert_eq!(former.other_names, expected);
         assert!(former.address_lines.is_empty());
     }
+}
+
+const UETR: &str = "174c245f-2682-4291-ad67-2a41e530cd27";
+
+/// Returns the payment of a message of type `element` from `ALFADEFF`.
+fn read_transaction(element: &str, header: &str, ids: &str, receiver: &str) -> LocatedPayment {
+    let [debtor, creditor] =
+        ["ALFADEFF", receiver].map(|bic| format!("<FinInstnId><BICFI>{bic}</BICFI></FinInstnId>"));
+    let text = format!(
+        "<{element}><GrpHdr>{header}<NbOfTxs>1</NbOfTxs><IntrBkSttlmDt>2027-01-08</IntrBkSttlmDt></GrpHdr>
+        <CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId>{ids}</PmtId><IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt>
+        <Dbtr>{debtor}</Dbtr><Cdtr>{creditor}</Cdtr></CdtTrfTxInf></{element}>"
+    );
+    let mut reader = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
+    reader.read_with_origin().unwrap().unwrap()
+}
+
+#[test]
+fn transaction_in_another_message_is_the_same_payment() {
+    let read_message = |message_id: &str, uetr: &str| {
+        let ids = format!("<InstrId>{message_id}</InstrId><UETR>{uetr}</UETR>");
+        read_transaction("FICdtTrf", &format!("<MsgId>{message_id}</MsgId>"), &ids, "BETAGB2L")
+    };
+    let ((_, expected), origin) = read_message("M-1", UETR);
+    assert_eq!(expected.payment_id, format!("pacs.009:{UETR}"));
+    for uetr in [UETR.into(), UETR.to_uppercase(), UETR.replace('-', ""), format!("{{{UETR}}}")] {
+        assert_eq!(read_message("M-2", &uetr).0.1, expected, "{uetr}");
+    }
+    let former = origin.get_message_record(&expected).unwrap();
+    assert_eq!(
+        [&*former.payment_id, &former.message_references],
+        ["M-1/E", &format!("M-1/M-1/{UETR}")]
+    );
+    for uetr in ["", "NOTPROVIDED", "00000000-0000-4000-8000-000000000000", &"0".repeat(32)] {
+        assert_eq!(read_message("M-1", uetr).0.1.payment_id, "M-1/E", "{uetr}");
+    }
+}
+
+#[test]
+fn covers_and_internal_hops_of_one_uetr_are_distinct_payments() {
+    let ids = [
+        ("FIToFICstmrCdtTrf", "COVE", "BETAGB2L"),
+        ("FIToFICstmrCdtTrf", "INDA", "ALFADEFF"),
+        ("FICdtTrf", "COVE", "BETAGB2L"),
+        ("FICdtTrf", "INDA", "BETAGB2L"),
+    ]
+    .map(|(element, method, receiver)| {
+        let header =
+            format!("<MsgId>M-1</MsgId><SttlmInf><SttlmMtd>{method}</SttlmMtd></SttlmInf>");
+        let ((_, record), _) =
+            read_transaction(element, &header, &format!("<UETR>{UETR}</UETR>"), receiver);
+        record.payment_id.replace(UETR, "U")
+    });
+    assert_eq!(ids, ["pacs.008:U", "pacs.008:U:internal", "pacs.009.adv:U", "pacs.009:U"]);
+}
+
+#[test]
+fn uetr_that_a_message_repeats_has_conflicting_references() {
+    let text = include_str!("fixtures/pacs008.xml")
+        .replace("</PmtId>", &format!("<UETR>{UETR}</UETR></PmtId>"));
+    let records = read_records(text).unwrap();
+    assert_eq!(records[0].payment_id, records[1].payment_id);
+    assert_ne!(records[0].message_references, records[1].message_references);
 }

@@ -60,6 +60,8 @@ pub struct Submission {
     /// Batches of later states, each with its index in the request. The channel closes when every
     /// payment is refused or has its verdicts. Dropping the receiver cancels no payment.
     pub updates: mpsc::UnboundedReceiver<Vec<(usize, PaymentState)>>,
+    /// The indices of the payments whose results have the mark `earlier_release`.
+    pub marked_indices: std::collections::BTreeSet<usize>,
 }
 
 /// The reason for which the backend declines a call. Its text is sent to the client, and contains

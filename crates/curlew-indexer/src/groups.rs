@@ -1,6 +1,7 @@
 //! The sessions that ordered each group's transactions, from which the gateway selects group keys.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use curlew_messages::codec::{DecodeError, Stored};
 use curlew_messages::maintenance::day::Group;
@@ -10,7 +11,7 @@ use curlew_segments::TaggedTransaction;
 use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
-use crate::index::{Row, Table};
+use crate::index::{Index, Row, Table};
 
 /// A session in which the ledger ordered a transaction of a group.
 #[derive(Serialize, Deserialize)]
@@ -58,5 +59,22 @@ impl GroupRow {
             let barred_position = is_barred.then_some(position);
             (Table::Groups, key, Self { group, session, barred_position }.to_stored())
         })
+    }
+}
+
+impl Index {
+    /// Whether the member's `group` may have a transaction before `position`: its date has one, and so may the
+    /// first session of the group.
+    pub fn may_have_group_before(&self, group: Group, position: u64) -> io::Result<bool> {
+        let ranges = [self.get_date_range(Some(group.date))?, self.get_date_range(None)?];
+        if !ranges.iter().flatten().any(|range| range.start < position) {
+            return Ok(false);
+        }
+        let row = self.scan_rows::<GroupRow>(Table::Groups, &codec::encode(&group)).next();
+        let Some(row) = row.transpose()?.filter(|row| row.group == group) else { return Ok(false) };
+        let session = self.scan_sessions(group.member, row.session.number).next().transpose()?;
+        // An index that started from a segment may lack the session.
+        Ok(session
+            .is_none_or(|it| it.id.number != row.session.number || it.first_position < position))
     }
 }

@@ -24,6 +24,7 @@ mod size_class;
 mod statement;
 mod statement_record;
 mod text_serde;
+mod uetr;
 mod variants;
 
 pub use amount::{AmountError, MAX_AMOUNT, format_amount, parse_amount, parse_balance};
@@ -54,6 +55,7 @@ pub use statement::{
     combine_balance,
 };
 pub use statement_record::StatementRecord;
+pub use uetr::{format_uetr_id, is_uetr_id};
 pub use variants::{
     EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, derive_party_keys, expand_exemption,
     expand_listed_identifier, expand_listed_name, has_business_term, is_distinctive_name,

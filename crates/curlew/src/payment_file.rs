@@ -184,7 +184,7 @@ impl PaymentFile {
         let (summary, conflicts) = find_repetitions(fingerprints);
         errors.extend(conflicts.into_iter().take(MAX_ERROR_COUNT + 1).map(|(line, first_line)| {
             let cause =
-                "payment_id: conflicts with the payment that has this member and payment_id";
+                "payment_id: conflicts with the payment that has this member and payment_id or UETR";
             self.locate_error(line.into(), format_args!("{cause} on line {first_line}"))
         }));
         fail_on_errors(errors)?;
@@ -243,23 +243,15 @@ impl PaymentFile {
         let (sender, receiver) = mpsc::channel(QUEUE_CHUNK_COUNT);
         let (mut reader, path) = (self.open_reader()?, self.path.clone());
         let former_ids = self.former_ids.get().cloned().unwrap_or_default();
-        let restore_former_id = move |((line, mut record), mut origin): LocatedPayment| {
-            let index = origin.former_records.iter().enumerate().position(|(index, former)| {
-                let key = (former.member.to_ascii_lowercase(), former.payment_id.clone());
-                former_ids.get(&key).is_some_and(|it| (&it.0, it.1) == (&record.payment_id, index))
-            });
-            if let Some(index) = index {
-                record = origin.former_records.swap_remove(index);
-            }
-            ((line, record), origin)
-        };
         let parser = tokio::task::spawn_blocking(move || {
             loop {
                 let (mut rows, mut error) = (Vec::with_capacity(CHUNK_ROW_COUNT), None);
                 for result in std::iter::from_fn(|| reader.read_with_origin()).take(CHUNK_ROW_COUNT)
                 {
                     match result {
-                        Ok(payment) => rows.push(convert_payment(restore_former_id(payment))),
+                        Ok(payment) => {
+                            rows.push(convert_payment(former_ids.restore_record(payment)))
+                        }
                         Err(cause) => error = Some(Err(cause.with_path(&path).into())),
                     }
                 }

@@ -211,7 +211,7 @@ impl Driver {
         let now = self.start.elapsed();
         let is_listed =
             self.listed_member.is_none_or(|it| it == self.workload.get_sender(indices[0]));
-        for PaymentUpdate { index, state } in updates {
+        for PaymentUpdate { index, state, .. } in updates {
             let previous = std::mem::replace(&mut states[index], state);
             let PaymentState::Accepted { position, policy_version, outcome } = state else {
                 continue;

@@ -147,7 +147,7 @@ impl Recorder {
             .collect();
         let mut updates = client.stream_submission(payments.clone(), Wait::Verdict, timeout);
         while let Some(batch) = updates.try_next().await? {
-            for PaymentUpdate { index, state } in batch {
+            for PaymentUpdate { index, state, .. } in batch {
                 self.record_state(start_ms, &payments[index], Some(state));
                 if state.satisfies(Wait::Verdict) {
                     self.close_record(record_indices[index]);

@@ -13,8 +13,8 @@ use crate::InputError;
 /// The further column of a converted file in which a payment has former records.
 pub const FORMER_FIELDS_COLUMN: &str = "former_fields";
 
-/// A payment has up to 3 members, 3 counterparties and 2 forms of its lists.
-const MAX_RECORD_COUNT: usize = 18;
+/// A payment has up to 3 members, 3 counterparties and 2 forms of its lists, and its form of 0.3.0.
+const MAX_RECORD_COUNT: usize = 19;
 
 type Differences = BTreeMap<String, [Value; 2]>;
 

@@ -4,6 +4,7 @@ mod ids;
 mod members;
 mod parties;
 mod totals;
+mod uetr_ids;
 
 use std::collections::VecDeque;
 
@@ -11,6 +12,7 @@ use curlew_rules::{Currency, PaymentRecord, parse_amount};
 use ids::{PaymentIds, TransactionIds};
 use members::MemberResolver;
 use totals::Totals;
+use uetr_ids::UetrIds;
 
 use super::list_cells::split_converted_lists;
 use super::{LocatedPayment, PaymentOrigin};
@@ -40,7 +42,7 @@ const MEMBER_ROLES: [[&str; 3]; 2] =
 
 /// Ends the references of a former record. Earlier releases sent no references, so the record matches
 /// their payments and conflicts with any that this reader gave.
-const FORMER_REFERENCES_SUFFIX: &str = "//former";
+pub(super) const FORMER_REFERENCES_SUFFIX: &str = "//former";
 
 /// The messages of one file.
 pub(super) struct IsoPayments<'a> {
@@ -60,6 +62,7 @@ struct OpenMessage {
     element: Element,
     header: Element,
     ids: PaymentIds,
+    uetr_ids: UetrIds,
     totals: Totals,
     /// The error of the first invalid payment.
     payment_error: Option<InputError>,
@@ -116,6 +119,7 @@ impl<'a> IsoPayments<'a> {
         parties::check_header_parties(&header)?;
         let ids = PaymentIds::new(&header, application_header.as_ref())?;
         Ok(Some(OpenMessage {
+            uetr_ids: UetrIds::new(&element, &header),
             element,
             header,
             ids,
@@ -136,12 +140,17 @@ impl<'a> IsoPayments<'a> {
                 "SplmtryData" => continue,
                 name => return Err(transaction.build_error(name, "is not part of the message")),
             }
-            let OpenMessage { element, header, ids, totals, payment_error } = &mut message;
+            let OpenMessage { element, header, ids, uetr_ids, totals, payment_error } =
+                &mut message;
             if totals.transaction_count == MAX_TRANSACTION_COUNT {
                 let cause = format!("has more than {MAX_TRANSACTION_COUNT} transactions");
                 return Err(element.build_error(&element.name, cause));
             }
-            let (record, origin) = self.convert_transaction(header, &transaction, totals, ids)?;
+            let (mut record, mut origin) =
+                self.convert_transaction(header, &transaction, totals, ids)?;
+            if let Some(identified) = uetr_ids.identify_record(&transaction, &record) {
+                origin.former_records.insert(0, std::mem::replace(&mut record, identified));
+            }
             if payment_error.is_none() {
                 match record.parse_fields() {
                     Ok(_) => self.buffered_payments.push_back(((transaction.line, record), origin)),

@@ -86,10 +86,15 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         let view = create_view(stream.get_states());
         return Ok((headers, view, super::STREAM_HEADERS, Body::new(stream)).into_response());
     };
+    let marked_indices = progress.get_marked_indices().clone();
     let states = progress.wait_for_states().await;
     let headers = (headers, create_view(&states));
-    let results: Vec<_> = (payment_ids.into_iter().zip(states))
-        .map(|(payment_id, state)| PaymentResult { payment_id, state })
+    let results: Vec<_> = (payment_ids.into_iter().zip(states).enumerate())
+        .map(|(index, (payment_id, state))| PaymentResult {
+            payment_id,
+            state,
+            earlier_release: marked_indices.contains(&index),
+        })
         .collect();
     if is_array {
         return Ok((headers, Json(results)).into_response());
@@ -159,7 +164,10 @@ async fn find_payments<B: GatewayBackend>(
     let describe = |(payment_id, result)| match result {
         Ok((state, reaudits)) => {
             let reaudits = LatestReaudits { incomplete: view.is_incomplete(), ..reaudits };
-            Ok(PaymentLookup { result: PaymentResult { payment_id, state }, reaudits })
+            Ok(PaymentLookup {
+                result: PaymentResult { payment_id, state, earlier_release: false },
+                reaudits,
+            })
         }
         Err(BackendError::NotFound) => {
             view.require_complete()?;
@@ -314,7 +322,11 @@ async fn queue_payments<B: GatewayBackend>(
     as_of: Option<u64>,
 ) -> Result<Submission, BackendError> {
     if payments.is_empty() {
-        return Ok(Submission { states: Vec::new(), updates: mpsc::unbounded_channel().1 });
+        return Ok(Submission {
+            states: Vec::new(),
+            updates: mpsc::unbounded_channel().1,
+            marked_indices: [].into(),
+        });
     }
     gateway.await_backend(gateway.backend.submit_payments(payments, as_of)).await
 }

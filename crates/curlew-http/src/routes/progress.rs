@@ -1,5 +1,6 @@
 //! Waiting for the payments of a submission.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -58,6 +59,11 @@ impl Progress {
         &self.submission.states
     }
 
+    /// Returns the indices of the payments whose results have the mark `earlier_release`.
+    pub fn get_marked_indices(&self) -> &BTreeSet<usize> {
+        &self.submission.marked_indices
+    }
+
     /// Waits until `unsent_updates` is not empty or the wait has ended.
     fn poll_unsent_updates(&mut self, context: &mut Context<'_>) -> Poll<()> {
         while self.unsent_updates.is_empty() {
@@ -105,7 +111,11 @@ impl HttpBody for Progress {
         if updates.is_empty() {
             return Poll::Ready(None);
         }
-        let lines = updates.into_iter().map(|(index, state)| PaymentUpdate { index, state });
+        let lines = updates.into_iter().map(|(index, state)| PaymentUpdate {
+            index,
+            state,
+            earlier_release: self.get_marked_indices().contains(&index),
+        });
         Poll::Ready(Some(Ok(Frame::data(encode_lines(lines)))))
     }
 

@@ -90,7 +90,11 @@ async fn wait_ends_with_pending_states() {
     for query in ["wait=none", "wait=verdict&timeout_ms=20"] {
         let response =
             fixture.send_post(&format!("/v1/payments?{query}"), &build_payments(1)).await;
-        let expected = PaymentResult { payment_id: "0".into(), state: PaymentState::Pending };
+        let expected = PaymentResult {
+            payment_id: "0".into(),
+            state: PaymentState::Pending,
+            earlier_release: false,
+        };
         assert_eq!(read_json::<Vec<PaymentResult>>(response).await, [expected], "{query}");
     }
     let states = fixture.client.submit_payments(build_payments(2), Wait::None, TIMEOUT).await;
@@ -146,7 +150,10 @@ async fn stream_omits_pending_payments_and_ends_at_timeout() {
     assert_eq!(read_stream().await, "");
     fixture.backend.accept_payments(1);
     let update: PaymentUpdate = serde_json::from_str(&read_stream().await).unwrap();
-    assert_eq!(update, PaymentUpdate { index: 0, state: build_accepted(0, None) });
+    assert_eq!(
+        update,
+        PaymentUpdate { index: 0, state: build_accepted(0, None), earlier_release: false }
+    );
 }
 
 #[tokio::test]

@@ -206,6 +206,8 @@ impl GatewayBackend for Backend {
         as_of: Option<u64>,
     ) -> Result<Submission, BackendError> {
         super::former_payments::check_address_lines(self, &payments).await?;
+        let possible_resends =
+            super::former_payments::find_possible_resends(self, &payments).await?;
         let errors = Vec::from_iter(payments.iter().map(|new| new.error));
         let tag_payment = |new: NewPayment| TaggedPayment {
             as_of: as_of.unwrap_or(0),
@@ -231,7 +233,9 @@ impl GatewayBackend for Backend {
             index.prefetch_payments(&id_tags)
         })
         .await?;
-        Ok(self.execute_submission(Request::SubmitPayments(payments), &errors).await?.1)
+        let (_, submission) =
+            self.execute_submission(Request::SubmitPayments(payments), &errors).await?;
+        Ok(super::former_payments::mark_results(self, submission, possible_resends))
     }
 
     async fn check_recency(&self, query: RecencyQuery) -> Result<(), BackendError> {
@@ -432,6 +436,9 @@ impl GatewayBackend for Backend {
                     .collect(),
                 pending_payment_count: gateway.pending_count() as u64,
                 first_revised_position: gateway.network().first_revised_position(),
+                first_uetr_position: gateway
+                    .network()
+                    .get_first_position(curlew_messages::ProtocolVersion::V4),
                 incomplete: false,
             })
         });

@@ -1,15 +1,19 @@
-//! Compares a repetition with a payment of an earlier release. Its content tag covers no address line,
-//! but its commitment has the screening keys of each.
+//! Compares a payment with those of earlier releases, and marks the results that their data leaves open.
+//!
+//! Up to release 0.2.0, a content tag covers no address line, but the commitment has the screening keys of each.
+//! Neither has the references or the field of a party. Up to 0.3.0, no id tag follows from a UETR.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use curlew_crypto::Digest;
 use curlew_gateway::TaggedPayment;
-use curlew_http::{BackendError, GatewayBackend, NewPayment};
+use curlew_http::{BackendError, GatewayBackend, NewPayment, Submission};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
-use curlew_rules::{Outcome, Policy, derive_party_keys};
+use curlew_messages::ProtocolVersion;
+use curlew_messages::maintenance::day::Group;
+use curlew_rules::{Outcome, Payment, Policy, derive_party_keys, is_uetr_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
@@ -34,6 +38,51 @@ struct Repetition {
 
 /// The repetitions of the accepted payments of one batch.
 type BatchRepetitions = (BatchRecord, Vec<Repetition>);
+
+/// Returns the indices of the `payments` that an earlier release may have accepted under the id of another
+/// message: they have a UETR, and the member has earlier payments of their date and currency.
+pub(super) async fn find_possible_resends(
+    backend: &Backend,
+    payments: &[NewPayment],
+) -> Result<Vec<usize>, BackendError> {
+    let first_position = backend.driver.get_network().get_first_position(ProtocolVersion::V4);
+    if first_position == Some(0) {
+        return Ok(Vec::new());
+    }
+    let mut indices_by_group = BTreeMap::<_, Vec<_>>::new();
+    for (index, new) in payments.iter().enumerate().filter(|(_, it)| is_uetr_id(&it.payment_id)) {
+        let Payment { member, currency, settlement_date: date, .. } = new.payment;
+        indices_by_group.entry(Group { date, currency, member }).or_default().push(index);
+    }
+    if indices_by_group.is_empty() {
+        return Ok(Vec::new());
+    }
+    let select_indices = move |index: &Index| {
+        let mut indices = Vec::new();
+        for (group, group_indices) in indices_by_group {
+            if index.may_have_group_before(group, first_position.unwrap_or(u64::MAX))? {
+                indices.extend(group_indices);
+            }
+        }
+        Ok(indices)
+    };
+    backend.read_index(select_indices).await
+}
+
+/// Marks the `possible_resends` of `submission`, and its repetitions of payments of releases up to 0.2.0.
+pub(super) fn mark_results(
+    backend: &Backend,
+    submission: Submission,
+    possible_resends: Vec<usize>,
+) -> Submission {
+    let network = backend.driver.get_network();
+    let repetitions = (submission.states.iter().enumerate()).filter(|(_, state)| {
+        state.get_position().is_some_and(|it| network.may_precede_upgrade(it))
+    });
+    let marked_indices =
+        BTreeSet::from_iter(repetitions.map(|(index, _)| index).chain(possible_resends));
+    Submission { marked_indices, ..submission }
+}
 
 /// Fails with a conflict if one of `payments` has other address lines than the transaction with its id.
 pub(super) async fn check_address_lines(

@@ -145,7 +145,11 @@ impl Backend {
             };
             Some((
                 revisions,
-                Submission { updates: waiters.add_request(&id_tags, &states), states },
+                Submission {
+                    updates: waiters.add_request(&id_tags, &states),
+                    states,
+                    marked_indices: [].into(),
+                },
             ))
         };
         self.await_responses(vec![request], convert).await.remove(0)

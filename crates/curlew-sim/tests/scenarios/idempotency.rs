@@ -131,33 +131,6 @@ fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself(
     assert_eq!(admit_payment(&mut simulation, repetition).unwrap().get_position(), Some(1));
 }
 
-#[test]
-#[should_panic(expected = "two UETRs repeat one payment")]
-fn known_issue_payment_of_an_earlier_release_conflicts_with_one_of_two_uetrs() {
-    let (mut simulation, record) = accept_with_earlier_tag();
-    let results = ["M-1/1", "M-1/2"].map(|references| {
-        let record = PaymentRecord { message_references: references.into(), ..record.clone() };
-        let payment = tag_payment(&simulation, &record);
-        admit_payment(&mut simulation, payment)
-    });
-    assert!(results.contains(&Err(Rejection::Conflict(0))), "two UETRs repeat one payment");
-}
-
-#[test]
-#[should_panic(expected = "a party in two fields repeats one payment")]
-fn known_issue_payment_of_an_earlier_release_conflicts_with_its_party_in_another_field() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    let (record, name) = (create_record(&simulation, "a"), "Birch Timber Ltd".to_owned());
-    let original = PaymentRecord { creditor_name: Some(name.clone()), ..record.clone() };
-    let changed = PaymentRecord { other_names: vec![name], ..record };
-    let payment = tag_former_payment(&simulation, &original);
-    admit_payment(&mut simulation, payment).unwrap();
-    simulation.run_for(2000);
-    let payment = tag_payment(&simulation, &changed);
-    let result = admit_payment(&mut simulation, payment);
-    assert_eq!(result, Err(Rejection::Conflict(0)), "a party in two fields repeats one payment");
-}
-
 const REFUSED: PaymentState = PaymentState::Refused(RefusalReason::TooFewAuditors);
 
 pub fn drop_deals(simulation: &mut Simulation) {

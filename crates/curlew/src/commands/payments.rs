@@ -23,7 +23,7 @@ use crate::submit::{
     PaymentReport, SubmitOptions, check_file, is_repetition, retry_request, submit_file,
 };
 
-const SUBMIT_COLUMNS: [&str; 11] = [
+const SUBMIT_COLUMNS: [&str; 12] = [
     "member",
     "payment_id",
     "status",
@@ -35,6 +35,7 @@ const SUBMIT_COLUMNS: [&str; 11] = [
     "policy_version",
     "accept_ms",
     "verdict_ms",
+    "earlier_release",
 ];
 
 /// The number of leading [`SUBMIT_COLUMNS`] that CSV has. A table also has `reason`.
@@ -96,9 +97,12 @@ pub async fn submit_and_print(
     };
     let mut writer = RowWriter::open_stdout(format, &SUBMIT_COLUMNS[..column_count])?;
     let (mut last_position, mut refusals) = (None, RefusalCounts::default());
+    let (mut marked_count, mut first_marked_line) = (0, None);
     let print_reports = |reports: &[PaymentReport]| {
         let result = reports.iter().try_for_each(|report| {
             last_position = report.state.get_position().or(last_position);
+            marked_count += u64::from(report.earlier_release);
+            first_marked_line = first_marked_line.or(report.earlier_release.then_some(report.line));
             refusals.record_reason(report.state.get_refusal_reason());
             let member = &gateways.members().names()[usize::from(report.member.0)];
             writer.write_row(&build_submit_row(member, report)[..column_count])
@@ -110,12 +114,23 @@ pub async fn submit_and_print(
     let result = submit_file(gateways.clone(), file, summary, options, print_reports).await;
     let completion = writer.finish();
     refusals.print_counts("payments");
+    if let Some(line) = first_marked_line {
+        print_notice!(
+            "warning: {}: payments marked earlier_release: {marked_count}, the first on line {line}; --output \
+             json shows each. An earlier release stored too little to confirm a repetition in every field, or \
+             to recognize a UETR that is sent again under another MsgId.",
+            file.path().display()
+        );
+    }
     result?;
     completion?;
     Ok(last_position)
 }
 
-fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>; 11] {
+fn build_submit_row<'a>(
+    member: &'a str,
+    report: &'a PaymentReport,
+) -> [Cell<'a>; SUBMIT_COLUMNS.len()] {
     let verdicts = report.state.get_verdicts();
     [
         member.into(),
@@ -129,6 +144,7 @@ fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>
         report.state.get_policy_version().into(),
         report.accept_latency.map(to_milliseconds).into(),
         report.verdict_latency.map(to_milliseconds).into(),
+        report.earlier_release.into(),
     ]
 }
 

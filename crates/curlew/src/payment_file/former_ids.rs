@@ -1,23 +1,66 @@
 //! Keeps the id under which an earlier release accepted a payment, so that the payment is not
 //! accepted a second time under the id that this release derives.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use curlew_client::api::{AdviceQuery, PaymentLookup, PaymentState, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
+use curlew_formats::LocatedPayment;
 use curlew_rules::PaymentRecord;
 
 use super::PaymentFile;
 use crate::bulk::{AdviceResults, create_all_advices, send_by_member};
 use crate::gateways::Gateways;
 
-/// By member, in lower case, and former id: the current id of the payment that keeps the former one,
-/// and the index of its former record.
-pub(super) type FormerIds = HashMap<(String, String), (String, usize)>;
+/// A member in lower case, and one of its payment ids.
+type Key = (String, String);
+
+/// The payments of a file that an earlier release has accepted in another form.
+#[derive(Default)]
+pub(super) struct FormerIds {
+    /// For releases up to 0.2.0, by former id: the current id of the payment that keeps the former one, and
+    /// the index of its former record.
+    owners: HashMap<Key, (String, usize)>,
+    /// The accepted ids that release 0.3.0 derived from the message of a transaction with a UETR.
+    message_ids: HashSet<Key>,
+    /// By the id of its UETR, the first of those transactions with its references.
+    first_transactions: HashMap<Key, (String, String)>,
+}
+
+fn build_key(member: &str, payment_id: &str) -> Key {
+    (member.to_ascii_lowercase(), payment_id.to_owned())
+}
+
+impl FormerIds {
+    /// Returns `payment` in the form in which it was accepted.
+    pub(super) fn restore_record(&self, payment: LocatedPayment) -> LocatedPayment {
+        let ((line, mut record), mut origin) = payment;
+        if self.owners.is_empty() && self.message_ids.is_empty() {
+            return ((line, record), origin);
+        }
+        let get_key = |record: &PaymentRecord| build_key(&record.member, &record.payment_id);
+        let owned_index = origin.former_records.iter().enumerate().position(|(index, former)| {
+            let owner = self.owners.get(&get_key(former));
+            owner.is_some_and(|it| (&it.0, it.1) == (&record.payment_id, index))
+        });
+        let has_message_id = (origin.get_message_record(&record))
+            .is_some_and(|former| self.message_ids.contains(&get_key(former)));
+        if let Some(index) = owned_index.or(has_message_id.then_some(0)) {
+            record = origin.former_records.swap_remove(index);
+        } else if let Some(first) = self.first_transactions.get(&get_key(&record)) {
+            (record.payment_id, record.message_references) = first.clone();
+        }
+        ((line, record), origin)
+    }
+}
 
 /// A payment whose id or fields have changed.
 struct Candidate {
     current_id: String,
+    /// The id that release 0.3.0 derived.
+    message_id: String,
+    /// Whether `former_record` is that of release 0.3.0, which differs only in its id and references.
+    is_message_record: bool,
     /// The index of `former_record` among those of the payment.
     index: usize,
     former_record: PaymentRecord,
@@ -40,21 +83,17 @@ impl PaymentFile {
     /// Makes later reads give the former id to each payment that was accepted under it, with the same
     /// content. Several payments may share that id and content; the first gets it.
     pub async fn resolve_former_ids(&self, gateways: &Gateways) -> anyhow::Result<()> {
-        if gateways.select_reader().await?.get_status().await?.first_revised_position == Some(0) {
+        let status = gateways.select_reader().await?.get_status().await?;
+        if status.first_uetr_position == Some(0) {
             return Ok(());
         }
-        let (mut chunks, mut former_ids) = (self.read_chunks_with_origins()?, FormerIds::new());
-        let mut partial_ids = FormerIds::new();
+        let has_older_payments = status.first_revised_position != Some(0);
+        let (mut chunks, mut former_ids) = (self.read_chunks_with_origins()?, FormerIds::default());
+        let mut partial_owners = HashMap::new();
         // The next read reports an error in the file.
         while let Some(Ok(payments)) = chunks.recv().await {
-            let candidates = payments.into_iter().flat_map(|((_, record), origin)| {
-                origin.former_records.into_iter().enumerate().map(move |(index, former_record)| {
-                    let has_equivalent_id = former_record.member == record.member
-                        && former_record.payment_id == record.payment_id.replace("%2F", "/");
-                    let current_id = record.payment_id.clone();
-                    Candidate { current_id, index, former_record, has_equivalent_id }
-                })
-            });
+            let candidates = (payments.into_iter().flat_map(list_candidates))
+                .filter(|candidate| candidate.is_message_record || has_older_payments);
             let candidates = candidates.filter(|candidate| {
                 let member = gateways.members().get_id(&candidate.former_record.member);
                 member.is_some_and(|member| gateways.get_client(member).is_ok())
@@ -65,23 +104,35 @@ impl PaymentFile {
                 |it| &it.former_record.member,
                 check_candidates,
             );
-            for (Candidate { current_id, index, former_record, .. }, agreement) in results.await? {
-                let ids = match agreement? {
-                    Agreement::Complete => &mut former_ids,
-                    // The gateway decides under the former id, so the payment is not accepted twice.
-                    Agreement::Partial if current_id != former_record.payment_id => {
-                        &mut partial_ids
+            for (candidate, agreement) in results.await? {
+                let Candidate { current_id, index, former_record: former, .. } = candidate;
+                let key = build_key(&former.member, &former.payment_id);
+                let owners = match agreement? {
+                    Agreement::None => continue,
+                    _ if candidate.is_message_record => {
+                        former_ids.message_ids.insert(key);
+                        (former_ids
+                            .first_transactions
+                            .entry(build_key(&former.member, &current_id)))
+                        .or_insert((former.payment_id, former.message_references));
+                        continue;
                     }
-                    _ => continue,
+                    Agreement::Complete => &mut former_ids.owners,
+                    // The gateway decides under the former id, so the payment is not accepted twice.
+                    Agreement::Partial if candidate.message_id != former.payment_id => {
+                        &mut partial_owners
+                    }
+                    Agreement::Partial => continue,
                 };
-                let key = (former_record.member.to_ascii_lowercase(), former_record.payment_id);
-                ids.entry(key).or_insert((current_id, index));
+                owners.entry(key).or_insert((current_id, index));
             }
         }
-        for (key, candidate) in partial_ids {
-            former_ids.entry(key).or_insert(candidate);
+        for (key, owner) in partial_owners {
+            former_ids.owners.entry(key).or_insert(owner);
         }
-        if let count @ 1.. = former_ids.len() {
+        let older_ids =
+            former_ids.owners.keys().filter(|key| !former_ids.message_ids.contains(key));
+        if let count @ 1.. = former_ids.message_ids.len() + older_ids.count() {
             print_notice!(
                 "{}: payments that keep their id from before the upgrade: {count}",
                 self.path.display()
@@ -92,6 +143,21 @@ impl PaymentFile {
     }
 }
 
+fn list_candidates(((_, record), origin): LocatedPayment) -> impl Iterator<Item = Candidate> {
+    let message_record = origin.get_message_record(&record);
+    let has_message_record = message_record.is_some();
+    let message_id = message_record.unwrap_or(&record).payment_id.clone();
+    origin.former_records.into_iter().enumerate().map(move |(index, former_record)| Candidate {
+        current_id: record.payment_id.clone(),
+        message_id: message_id.clone(),
+        is_message_record: has_message_record && index == 0,
+        index,
+        has_equivalent_id: former_record.member == record.member
+            && former_record.payment_id == message_id.replace("%2F", "/"),
+        former_record,
+    })
+}
+
 /// Returns whether each of `candidates` was accepted under its former id. It submits nothing.
 async fn check_candidates(
     client: &Client,
@@ -99,8 +165,21 @@ async fn check_candidates(
 ) -> Result<Vec<Result<Agreement, Problem>>, ClientError> {
     let former_ids = Vec::from_iter(candidates.iter().map(|it| &*it.former_record.payment_id));
     let current_ids = Vec::from_iter(candidates.iter().map(|it| &*it.current_id));
-    let (former_lookups, current_lookups) =
-        tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
+    // A payment that is accepted under the id of release 0.3.0 is none of an earlier release.
+    let has_third_id =
+        |it: &Candidate| ![&it.current_id, &it.former_record.payment_id].contains(&&it.message_id);
+    let third_ids =
+        Vec::from_iter(candidates.iter().filter(|it| has_third_id(it)).map(|it| &*it.message_id));
+    let look_up_ids = async |ids: &[&str]| match ids.is_empty() {
+        true => Ok(Vec::new()),
+        false => client.get_payments(ids).await,
+    };
+    let (former_lookups, current_lookups, third_lookups) = tokio::try_join!(
+        look_up_ids(&former_ids),
+        look_up_ids(&current_ids),
+        look_up_ids(&third_ids)
+    )?;
+    let mut third_lookups = third_lookups.into_iter();
     let first_revised_position = client.get_status().await?.first_revised_position;
     let is_later = |lookup: &Result<PaymentLookup, Problem>| {
         let position = lookup.as_ref().ok().and_then(|it| it.result.state.get_position());
@@ -115,11 +194,18 @@ async fn check_candidates(
     );
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
     let acceptances = lookups.map(|((former, current), candidate)| {
-        let has_new_id = candidate.current_id != candidate.former_record.payment_id;
-        // An acceptance under the new id needs no proof of an absence, which a ledger stall prevents.
-        match has_new_id {
+        let third = has_third_id(candidate).then(|| third_lookups.next()).flatten();
+        // An acceptance under a later id needs no proof of an absence, which a ledger stall prevents.
+        if (candidate.current_id != candidate.former_record.payment_id && is_accepted(current)?)
+            || third.map_or(Ok(false), is_accepted)?
+        {
+            return Ok(false);
+        }
+        match candidate.is_message_record
+            || candidate.message_id != candidate.former_record.payment_id
+        {
             // The position does not matter: a member may run an earlier `submit` after the upgrade.
-            true => Ok(!is_accepted(current)? && is_accepted(former.and_then(require_decision))?),
+            true => is_accepted(former.and_then(require_decision)),
             // Under the same id, a later payment that lacks a field is a conflict.
             false => {
                 let is_later = is_later(&former);
@@ -127,9 +213,15 @@ async fn check_candidates(
             }
         }
     });
-    let mut results = Vec::from_iter(acceptances.map(|is_accepted: Result<bool, Problem>| {
-        Ok(if is_accepted? { Agreement::Complete } else { Agreement::None })
-    }));
+    let mut results =
+        Vec::from_iter(acceptances.zip(&candidates).map(|(is_accepted, candidate)| {
+            Ok(match is_accepted? {
+                false => Agreement::None,
+                // Other content is a conflict, as it was in release 0.3.0, so the gateway compares it.
+                true if candidate.is_message_record => Agreement::Partial,
+                true => Agreement::Complete,
+            })
+        }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))
             .zip(results.iter_mut().zip(requires_former_id))

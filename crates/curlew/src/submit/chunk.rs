@@ -30,6 +30,8 @@ pub struct PaymentReport {
     pub payment_id: String,
     /// Its progress.
     pub state: PaymentState,
+    /// Whether the payments of an earlier release allow no full comparison with this one.
+    pub earlier_release: bool,
     /// The time from sending to acceptance.
     pub accept_latency: Option<Duration>,
     /// The time from sending to the verdicts.
@@ -89,6 +91,7 @@ impl ChunkSender {
                 member,
                 payment_id: record.payment_id.clone(),
                 state: PaymentState::Pending,
+                earlier_release: false,
                 accept_latency: None,
                 verdict_latency: None,
                 rejection: None,
@@ -148,9 +151,10 @@ impl ChunkSender {
         let mut batches = client.stream_submission(records, self.wait, timeout);
         while let Some(updates) = batches.try_next().await? {
             let latency = start.elapsed();
-            for PaymentUpdate { index, state } in updates {
+            for PaymentUpdate { index, state, earlier_release } in updates {
                 let report = &mut *reports[index];
                 report.state = state;
+                report.earlier_release |= earlier_release;
                 report.accept_latency =
                     report.accept_latency.or(state.get_position().and(Some(latency)));
                 report.verdict_latency = state.get_outcome().and(Some(latency));

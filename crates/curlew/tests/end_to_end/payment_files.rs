@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{PAYMENT_HEADER, TestCluster, select_columns};
+use crate::harness::{PAYMENT_HEADER, TestCluster, format_pacs008, select_columns};
 
 #[test]
 fn repeated_row_gets_one_advice() {
@@ -81,4 +81,27 @@ fn lookup_reads_quoted_ids_and_carriage_returns_and_rejects_utf16_without_a_mark
         assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
     }
     look_up_ids("b\0\n\0").expect_error(&["UTF-8"]);
+}
+
+#[test]
+fn transaction_that_is_sent_again_in_another_message_is_no_second_payment() {
+    let cluster = TestCluster::start(1);
+    let submit_message = |message_id: &str, amount: u8| {
+        cluster.write_file("p.xml", format_pacs008(message_id, 1, amount, "2027-01-08"));
+        cluster.run_command("submit p.xml --wait")
+    };
+    let columns = ["payment_id", "position", "sanctions"];
+    let expected = select_columns(&submit_message("M-1", 5).expect_rows(), &columns);
+    let rows = submit_message("M-2", 5).expect_rows();
+    assert_eq!(select_columns(&rows, &columns), expected);
+    assert_eq!(rows[0]["earlier_release"], false);
+    let table = cluster.run_offline("validate p.xml --output csv").expect_success();
+    cluster.write_file("p.csv", table);
+    for command in ["submit p.csv", "lookup p.csv", "lookup p.xml"] {
+        assert_eq!(select_columns(&cluster.run_command(command).expect_rows(), &columns), expected);
+    }
+    let advices = cluster.run_command("advice create p.xml --all").expect_success();
+    cluster.write_file("advices.json", advices);
+    cluster.run_command("advice verify advices.json").expect_success();
+    submit_message("M-3", 6).expect_error(&["line 1", "other content"]);
 }

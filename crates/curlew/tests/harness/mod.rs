@@ -280,6 +280,21 @@ pub fn wait_until<T>(condition: &str, mut probe: impl FnMut() -> Option<T>) -> T
     }
 }
 
+/// Returns a pacs.008 message from m01 to m02 with one transaction, whose UETR ends in `uetr_digit`.
+pub fn format_pacs008(message_id: &str, uetr_digit: u8, amount: u8, date: &str) -> String {
+    let [sender, receiver] = ["m01", "m02"].map(|name| {
+        format!("<FinInstnId><ClrSysMmbId><MmbId>{name}</MmbId></ClrSysMmbId></FinInstnId>")
+    });
+    format!(
+        "<FIToFICstmrCdtTrf><GrpHdr><MsgId>{message_id}</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>\
+         <PmtId><InstrId>{message_id}</InstrId><EndToEndId>E</EndToEndId>\
+         <UETR>174c245f-2682-4291-ad67-2a41e530cd2{uetr_digit}</UETR></PmtId>\
+         <IntrBkSttlmAmt Ccy='EUR'>{amount}</IntrBkSttlmAmt><IntrBkSttlmDt>{date}</IntrBkSttlmDt>\
+         <Dbtr><Nm>Knot</Nm></Dbtr><DbtrAgt>{sender}</DbtrAgt><CdtrAgt>{receiver}</CdtrAgt>\
+         <Cdtr><Nm>Stilt</Nm></Cdtr></CdtTrfTxInf></FIToFICstmrCdtTrf>"
+    )
+}
+
 /// Returns the values of `keys` in each of `rows`.
 pub fn select_columns(rows: &[Value], keys: &[&str]) -> Vec<Vec<Value>> {
     rows.iter().map(|row| keys.iter().map(|&key| row[key].clone()).collect()).collect()

@@ -2,6 +2,7 @@
 
 mod address_lines;
 mod converted_files;
+mod earlier_marks;
 mod fixture;
 mod former_ids;
 #[path = "../harness/mod.rs"]

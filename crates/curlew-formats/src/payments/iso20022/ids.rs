@@ -1,4 +1,5 @@
-//! Derives a payment id that differs for any two transactions.
+//! Derives from its message a payment id that differs for any two transactions. Since release 0.4.0, only
+//! a transaction without a UETR is submitted under it.
 
 use std::collections::HashMap;
 
@@ -16,7 +17,7 @@ const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
 const ABSENT_REFERENCES: [&str; 5] = ["NONREF", "NOREF", "NOREFERENCE", "NOTUSED", "NOTAPPLICABLE"];
 
 /// Longer references, which no valid message has, end with a hash.
-const MAX_REFERENCES_LENGTH: usize = 256;
+pub(super) const MAX_REFERENCES_LENGTH: usize = 256;
 
 /// The hexadecimal digits of the hash that replaces the end of an id that is too long.
 const HASH_DIGIT_COUNT: usize = 32;
@@ -104,7 +105,7 @@ impl PaymentIds {
 }
 
 /// Replaces the end of `text` with a hash if it has more than `max_length` characters.
-fn shorten_text(text: String, max_length: usize) -> String {
+pub(super) fn shorten_text(text: String, max_length: usize) -> String {
     if text.chars().count() <= max_length {
         return text;
     }

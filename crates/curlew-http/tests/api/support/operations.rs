@@ -109,7 +109,7 @@ impl GatewayBackend for TestBackend {
             }
             states.push(entry.state);
         }
-        Ok(Submission { states, updates })
+        Ok(Submission { states, updates, marked_indices: [].into() })
     }
 
     async fn submit_statements(
@@ -126,7 +126,7 @@ impl GatewayBackend for TestBackend {
                 (vec![refusal; 4 * statements.len()], mpsc::unbounded_channel().1);
             return Ok((
                 vec![Default::default(); statements.len()],
-                Submission { states, updates },
+                Submission { states, updates, marked_indices: [].into() },
             ));
         }
         let parts = statements.iter().flat_map(|statement| statement.to_transactions(0));
