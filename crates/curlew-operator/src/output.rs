@@ -31,6 +31,8 @@ pub enum Cell<'a> {
     Text(&'a str),
     /// A signed decimal that this program formatted. It is a string in JSON, and never escaped.
     Decimal(&'a str),
+    /// Untrusted texts, which are an array in JSON.
+    List(&'a [String]),
     /// A count or a position.
     Integer(u64),
     /// A measurement.
@@ -106,6 +108,9 @@ impl<'a> Cell<'a> {
         match self {
             Self::Text(text) => escape_text(text),
             Self::Decimal(text) => text.into(),
+            Self::List(texts) => {
+                escape_text(&curlew_formats::format_list_cell(texts)).into_owned().into()
+            }
             Self::Integer(integer) => integer.to_string().into(),
             Self::Number(number) => number.to_string().into(),
             Self::Boolean(boolean) => if boolean { "true" } else { "false" }.into(),

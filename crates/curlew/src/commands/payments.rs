@@ -8,8 +8,7 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
 use curlew_formats::{
-    FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, format_former_fields,
-    format_list_cell, is_balance_file,
+    FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, format_former_fields, is_balance_file,
 };
 use curlew_rules::{PaymentRecord, format_amount};
 
@@ -171,7 +170,8 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
     });
     let summary = summary.await?;
     report_duplicates(&file, &summary);
-    let column_count = match summary.needs_former_fields {
+    // JSON is a body for the API, which has no former fields.
+    let column_count = match summary.needs_former_fields && format != Format::Json {
         true => CONVERTED_COLUMNS.len(),
         false => PAYMENT_COLUMNS.len() + usize::from(has_references.into_inner()),
     };
@@ -221,9 +221,9 @@ pub fn write_payment_row(
             record.creditor_name.as_deref().into(),
             record.debtor_agent.as_deref().into(),
             record.creditor_agent.as_deref().into(),
-            format_list_cell(&record.other_identifiers).as_str().into(),
-            format_list_cell(&record.other_names).as_str().into(),
-            format_list_cell(&record.address_lines).as_str().into(),
+            Cell::List(&record.other_identifiers),
+            Cell::List(&record.other_names),
+            Cell::List(&record.address_lines),
             record.message_references.as_str().into(),
             former_fields.into(),
         ][..column_count],

@@ -105,3 +105,14 @@ fn transaction_that_is_sent_again_in_another_message_is_no_second_payment() {
     cluster.run_command("advice verify advices.json").expect_success();
     submit_message("M-3", 6).expect_error(&["line 1", "other content"]);
 }
+
+#[test]
+fn json_of_a_message_is_valid_input_of_the_api() {
+    let workspace = crate::harness::Workspace::create();
+    let party = "<UltmtDbtr><Nm>Stint; Ruff</Nm></UltmtDbtr><Dbtr>";
+    workspace
+        .write_file("p.xml", format_pacs008("M-1", 1, 5, "2027-01-08").replace("<Dbtr>", party));
+    let text = workspace.run_offline("validate p.xml --output json").expect_success();
+    let records: Vec<curlew_rules::PaymentRecord> = serde_json::from_str(&text).unwrap();
+    assert_eq!(records[0].other_names, ["Stint; Ruff"]);
+}
