@@ -12,6 +12,10 @@ use crate::table::{AmountReader, Header, Table, parse_currency_cell};
 const COLUMNS: [&str; 5] =
     ["member", "counterparty", "currency", "transaction_limit", "daily_limit"];
 
+/// The columns for text that is meant for people.
+const REMARK_COLUMNS: [&str; 7] =
+    ["note", "notes", "comment", "comments", "remark", "remarks", "description"];
+
 /// Reads the distinct rows of a limits file, in file order.
 pub fn read_limits(
     path: impl AsRef<Path>,
@@ -24,9 +28,10 @@ pub fn read_limits(
 fn read_rows(source: Source, directory: &MemberDirectory) -> Result<Vec<LimitRow>, InputError> {
     let header = Header::find(&source, &COLUMNS)?;
     let indices = header.get_indices(COLUMNS)?;
-    if let Some((_, title)) = header.list_other_columns(&indices).first() {
+    let known_indices = [&indices[..], &header.get_indices(REMARK_COLUMNS)?].concat();
+    if let Some((_, title)) = header.list_other_columns(&known_indices).first() {
         let cause = format!(
-            "the column is unknown, so it would not be enforced; expected only {}",
+            "the column is unknown, so it would not be enforced; expected only {} and note",
             COLUMNS.join(", ")
         );
         return Err(InputError::new(cause).with_line(header.line).with_field(title));

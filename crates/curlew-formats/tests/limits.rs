@@ -63,11 +63,13 @@ fn unknown_column_is_an_error_that_names_it() {
     let header = "member,counterparty,currency,transaction_limit,daily_limit";
     let directory = MemberDirectory::new(["m01"]).unwrap();
     let read_text = |text: String| read_limits(write_file(text), &directory);
-    for (title, cell) in [("monthly_limit", "5"), ("Valid Until", "2027-01-08"), ("note", "")] {
+    for (title, cell) in [("monthly_limit", "5"), ("Valid Until", "2027-01-08"), ("note_limit", "")]
+    {
         let expected = format!("line 1: {title}: the column is unknown");
         assert_error(read_text(format!("{header},{title}\n*,*,EUR,1,2,{cell}")), &expected);
         assert_error(read_text(format!("{title},{header}\n{cell},*,*,EUR,1,2")), &expected);
     }
+    assert_eq!(read_text(format!("Note,{header},Remarks\na,*,*,EUR,1,2,b")).unwrap().len(), 1);
     // Row numbers and trailing separators have no title.
     assert_eq!(read_text(format!(",{header},,\n0,*,*,EUR,1,2,,")).unwrap().len(), 1);
 }

@@ -1,7 +1,7 @@
 # Columns and options that were ignored without a message
 
 A limits file with `monthly_limit` or `valid_until` was accepted, and the column was not enforced. Any unknown column
-is now an error. A list of harmless titles such as `note` was rejected: a note can hold a condition too.
+is now an error. Only remarks, under a title such as `note`, are still skipped: ordinary spreadsheets have them.
 
 The other inputs, checked for the same fault:
 
