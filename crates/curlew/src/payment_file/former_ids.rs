@@ -195,6 +195,10 @@ async fn check_candidates(
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
     let acceptances = lookups.map(|((former, current), candidate)| {
         let third = has_third_id(candidate).then(|| third_lookups.next()).flatten();
+        // A resend that was accepted under the id of its UETR does not replace the original.
+        if candidate.is_message_record && is_accepted(former.clone()).is_ok_and(|it| it) {
+            return Ok(true);
+        }
         // An acceptance under a later id needs no proof of an absence, which a ledger stall prevents.
         if (candidate.current_id != candidate.former_record.payment_id && is_accepted(current)?)
             || third.map_or(Ok(false), is_accepted)?

@@ -58,7 +58,7 @@ fn transaction_keeps_the_id_of_its_message_and_a_possible_resend_is_marked() {
     let expected =
         select_columns(&cluster.run_command("submit p.csv --wait").expect_rows(), &columns);
     assert_eq!(expected[0][0], "M-7/E");
-    for text in [original.clone(), resend + &original] {
+    for text in [original.clone(), resend.clone() + &original] {
         assert_eq!(select_columns(&submit_text(&text).expect_rows(), &columns), expected);
         let table = cluster.run_offline("validate p.xml --output csv").expect_success();
         cluster.write_file("p.csv", table);
@@ -71,6 +71,10 @@ fn transaction_keeps_the_id_of_its_message_and_a_possible_resend_is_marked() {
         submit_text(&format_pacs008("M-7", uetr_digit, amount, "2027-01-20"))
             .expect_error(&["other content"]);
     }
+
+    // Alone, the resend is not recognized, and the original keeps its position all the same.
+    assert_ne!(submit_text(&resend).expect_rows()[0]["position"], expected[0][1]);
+    assert_eq!(select_columns(&submit_text(&original).expect_rows(), &columns), expected);
 
     // Only the first date has payments from before the upgrade.
     for (uetr_digit, date, is_marked) in [(3, "2027-01-07", true), (4, "2027-01-20", false)] {
