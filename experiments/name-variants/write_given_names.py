@@ -1,6 +1,6 @@
 """Writes Faker's given names, and the names of places and banks that consist of them.
 
-Usage: write_given_names.py ../../crates/curlew-formats/data
+Usage: write_given_names.py ../../crates/curlew-rules/data
 """
 
 import json

@@ -83,7 +83,8 @@ impl StoredRecord {
     /// Whether this is the record of `payment`.
     pub fn matches_payment(&self, payment: &Payment) -> bool {
         let RowInfo { member, terms, .. } = self.info;
-        let keys = payment.screening_keys.iter().chain(std::iter::repeat(&ScreeningKey::PADDING));
+        let keys = payment.screening_keys.iter().chain(payment.screening_keys.candidates());
+        let keys = keys.chain(std::iter::repeat(&ScreeningKey::PADDING));
         let keys =
             keys.take(terms.size_class.key_count()).map(|key| [key.bucket.into(), key.fingerprint]);
         let pairs = [[payment.amount, payment.counterparty.0.into()]].into_iter().chain(keys);

@@ -1,5 +1,7 @@
 //! Recognizes standard identifiers by their syntax and check digits.
 
+use curlew_rules::has_valid_check_digits;
+
 /// A standard that an identifier conforms to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Scheme {
@@ -93,13 +95,4 @@ pub(crate) fn is_aba_routing_number(code: &str) -> bool {
     let products = code.chars().zip([3, 7, 1].into_iter().cycle());
     let sum: Option<u32> = products.map(|(digit, weight)| Some(digit.to_digit(10)? * weight)).sum();
     code.len() == 9 && sum.is_some_and(|sum| sum % 10 == 0)
-}
-
-/// ISO 7064 MOD 97-10, with the letters as the numbers 10 to 35.
-fn has_valid_check_digits<'a>(mut code: impl Iterator<Item = &'a u8>) -> bool {
-    let remainder = code.try_fold(0, |remainder, &byte| {
-        let value = char::from(byte).to_digit(36)?;
-        Some((remainder * if value < 10 { 10 } else { 100 } + value) % 97)
-    });
-    remainder == Some(1)
 }

@@ -8,6 +8,7 @@ mod ofac_csv;
 mod persons;
 mod plain;
 mod tables;
+mod typed;
 mod xml_lists;
 mod xml_schema;
 
@@ -54,6 +55,8 @@ fn read_list(path: &Path) -> Result<SanctionsList, InputError> {
         ofac_csv::read_source(source, path)
     } else if let Some((layout, header)) = tables::find_layout(&source) {
         tables::read_list(source, layout, header)
+    } else if let Some(header) = typed::find_header(&source) {
+        typed::read_list(source, header)
     } else if has_official_name(path) {
         Err(InputError::new(
             "the file has the name of an XML, JSON or official CSV list, but not its content; the \

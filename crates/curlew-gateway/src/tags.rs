@@ -146,7 +146,7 @@ impl TaggedPayment {
         let seed = self.find_seed(keys, row)?;
         let mut last_opening = None;
         let padded = Payment { size_class, ..self.payment.clone() };
-        for payment in padded.iter_derivations(network.may_precede_upgrade(row.position)) {
+        for payment in padded.iter_derivations(network.get_key_encoding(row.position)) {
             for key in keys.iter() {
                 let group_key = derive_group_key(network, &**key, self.get_group());
                 let Ok(opening) = find_opening(policy, &payment, &seed, &group_key, &commitment)
@@ -172,23 +172,20 @@ impl TaggedPayment {
         leaf: Digest,
     ) -> Option<Opening> {
         let seed = self.find_seed(keys, row)?;
-        self.payment.iter_derivations(network.may_precede_upgrade(row.position)).find_map(
-            |payment| {
-                policy.policy().iter_paddings(&payment).find_map(|payment| {
-                    keys.iter().find_map(|key| {
-                        let group_key = derive_group_key(network, &**key, self.get_group());
-                        let committed = commit(policy, &payment, &seed, &group_key).ok()?;
-                        if hash_leaf(committed.terms(), committed.commitment()) == leaf {
-                            return Some(committed.create_opening());
-                        }
-                        let former = committed.create_opening().to_version_2();
-                        let (terms, commitment) =
-                            former.compute_commitment(policy, &payment).ok()?;
-                        (hash_leaf(terms, commitment) == leaf).then_some(former)
-                    })
+        self.payment.iter_derivations(network.get_key_encoding(row.position)).find_map(|payment| {
+            policy.policy().iter_paddings(&payment).find_map(|payment| {
+                keys.iter().find_map(|key| {
+                    let group_key = derive_group_key(network, &**key, self.get_group());
+                    let committed = commit(policy, &payment, &seed, &group_key).ok()?;
+                    if hash_leaf(committed.terms(), committed.commitment()) == leaf {
+                        return Some(committed.create_opening());
+                    }
+                    let former = committed.create_opening().to_version_2();
+                    let (terms, commitment) = former.compute_commitment(policy, &payment).ok()?;
+                    (hash_leaf(terms, commitment) == leaf).then_some(former)
                 })
-            },
-        )
+            })
+        })
     }
 
     fn find_seed(&self, keys: &MemberKeys, row: &PaymentRow) -> Option<Secret> {

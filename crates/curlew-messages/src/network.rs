@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
 use curlew_crypto::{Digest, PublicKey};
-use curlew_rules::{Eligibility, MemberDirectory, MemberId};
+use curlew_rules::{Eligibility, KeyEncoding, MemberDirectory, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
@@ -169,6 +169,12 @@ impl Network {
     pub fn get_version_at(&self, position: u64) -> ProtocolVersion {
         let started = self.roster.first_positions.iter().rfind(|(_, first)| **first <= position);
         *started.expect("the genesis' version starts at position 0").0
+    }
+
+    /// Returns the earliest key encoding that the transaction at `position` can have. A gateway of the next
+    /// release may have submitted it before that release's activation.
+    pub fn get_key_encoding(&self, position: u64) -> KeyEncoding {
+        self.get_version_at(position).config().key_encoding
     }
 
     /// The transactions before this position may be those of release 0.2.0 or earlier.

@@ -3,6 +3,7 @@
 //! A ledger node executes stored blocks again at each start, and must get the certified results. A
 //! value in the table therefore never changes for a released version.
 
+use curlew_rules::KeyEncoding;
 use serde::{Deserialize, Serialize};
 
 /// A set of ledger rules, and the format of the ledger's snapshots under them.
@@ -102,6 +103,11 @@ define_protocol_config! {
     has_substitutes: bool = false, V3 => true;
     /// Witnesses' receipt reports close a batch, and relayed votes and barred batches advance it.
     has_receipt_reports: bool = false, V3 => true;
+
+    // Screening.
+
+    /// The keys that a gateway derives for a payment.
+    key_encoding: KeyEncoding = KeyEncoding::V2, V3 => KeyEncoding::V3, V4 => KeyEncoding::V4;
 
     // Policies and motions.
 

@@ -20,7 +20,7 @@ use crate::opening::SeatOpening;
 use crate::share_tree::{
     ShareTree, compute_commitment, hash_identity, hash_share, hash_with_public_inputs,
 };
-use crate::witness::{pad_keys, write_witness};
+use crate::witness::write_witness;
 use crate::{CompiledPolicy, Opening};
 
 /// A vector that is erased when it is dropped.
@@ -218,7 +218,7 @@ fn derive_root_key(
     let mut content = ArrayVec::<u8, { 9 + 10 * MAX_SCREENING_KEY_COUNT }>::new();
     content.push(payment.counterparty.0);
     content.extend(payment.amount.to_le_bytes());
-    for key in pad_keys(policy, payment, terms.size_class.key_count()) {
+    for key in policy.policy().pad_screening_keys(payment, terms.size_class.key_count()) {
         content.extend(key.bucket.to_le_bytes());
         content.extend(key.fingerprint.to_le_bytes());
     }

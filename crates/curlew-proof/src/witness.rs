@@ -2,23 +2,12 @@
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{Element, Extension};
-use curlew_rules::{MAX_AMOUNT, MAX_SCREENING_KEY_COUNT, Payment, ScreeningKey};
+use curlew_rules::{MAX_AMOUNT, MAX_SCREENING_KEY_COUNT, Payment};
 
 use crate::CompiledPolicy;
 use crate::layout::{
     BIT_COUNT, DIGIT_COUNT, LIMB_BITS, Layout, get_digit, get_pair_count, list_pairs, split_limbs,
 };
-
-/// Returns the screening keys of `payment` under `policy`, padded to `key_count`.
-pub(crate) fn pad_keys(
-    policy: &CompiledPolicy,
-    payment: &Payment,
-    key_count: usize,
-) -> ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT> {
-    let padding = std::iter::repeat(ScreeningKey::PADDING);
-    let keys = policy.policy().get_screening_keys(payment);
-    keys.iter().copied().chain(padding).take(key_count).collect()
-}
 
 /// Writes everything but the masks and the hidden words to `words`, which must be zero.
 pub(crate) fn write_witness(
@@ -28,7 +17,7 @@ pub(crate) fn write_witness(
     limit: u64,
     words: &mut [Element],
 ) {
-    let keys = pad_keys(policy, payment, layout.key_count);
+    let keys = policy.policy().pad_screening_keys(payment, layout.key_count);
     let record = [payment.amount, payment.counterparty.0.into()]
         .into_iter()
         .chain(keys.iter().flat_map(|key| [key.bucket.into(), key.fingerprint]));

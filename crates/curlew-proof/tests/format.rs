@@ -9,7 +9,7 @@ use common::{CURRENCY, create_group_key, encode_share, get_proof_leaf};
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening, prove_bundle};
 use curlew_rules::{
-    LimitRow, MemberDirectory, MemberId, Payment, PaymentRecord, Policy, ScreeningKey,
+    KeyEncoding, LimitRow, MemberDirectory, MemberId, Payment, PaymentRecord, Policy, ScreeningKey,
     SettlementDate, SizeClass, TransactionKind,
 };
 
@@ -29,7 +29,7 @@ fn create_version_1_policy(keys: &[ScreeningKey]) -> Arc<CompiledPolicy> {
 }
 
 #[test]
-fn variant_keys_do_not_change_a_commitment_under_a_version_1_policy() {
+fn variant_keys_do_not_change_a_stored_commitment_under_a_version_1_policy() {
     let record = PaymentRecord {
         payment_id: "p1".into(),
         member: "m01".into(),
@@ -43,6 +43,7 @@ fn variant_keys_do_not_change_a_commitment_under_a_version_1_policy() {
         ..PaymentRecord::default()
     };
     let payment = record.to_payment(&MemberDirectory::new(["m01"]).unwrap()).unwrap();
+    let payment = payment.iter_derivations(KeyEncoding::V3).last().unwrap().into_owned();
     let screening_keys = payment.screening_keys.exact_keys().iter().copied().collect();
     let payments = [Payment { screening_keys, ..payment.clone() }, payment];
     assert_eq!(payments.each_ref().map(|payment| payment.screening_keys.len()), [3, 5]);

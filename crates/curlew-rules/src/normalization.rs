@@ -55,9 +55,13 @@ pub(crate) fn is_country_code(code: [u8; 2]) -> bool {
         && IS_COUNTRY_CODE[usize::from(code[0] - b'A')][usize::from(code[1] - b'A')]
 }
 
+pub(crate) fn is_serial_number_prefix(code: &[u8]) -> bool {
+    SERIAL_NUMBER_PREFIXES.iter().any(|prefix| code == *prefix)
+}
+
 fn is_numbered_word(code: &[u8]) -> bool {
-    matches!(code.split_first_chunk(), Some((prefix, number @ [_, ..]))
-        if number.iter().all(u8::is_ascii_digit) && SERIAL_NUMBER_PREFIXES.contains(&prefix))
+    matches!(code.split_first_chunk::<BIC_INSTITUTION_LENGTH>(), Some((prefix, number @ [_, ..]))
+        if number.iter().all(u8::is_ascii_digit) && is_serial_number_prefix(prefix))
 }
 
 /// Whether `text` has only capitalized words, and a space inside one of the fields of a BIC.

@@ -1,15 +1,17 @@
 //! The screening keys of all parties of a payment.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
-use arrayvec::ArrayVec;
+use arrayvec::{ArrayString, ArrayVec};
 use curlew_crypto::{Digest, Hasher};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::record::check_length;
+use crate::variants::ValueKeys;
 use crate::{
-    MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError, PaymentFault,
-    PaymentRecord, ScreeningKey, derive_party_keys, is_rounded_number,
+    KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
+    PaymentFault, PaymentRecord, ScreeningKey, is_rounded_number,
 };
 
 /// A payment with this many identifiers and names of up to 2 keys each fits in the largest size class.
@@ -35,47 +37,92 @@ const MISSING_VALUE_ERRORS: [&str; 7] = ["N/A", "NA", "NV", "N/D", "N/B", "Н/Д
 
 const LIST_FIELDS: [&str; 3] = ["other_identifiers", "other_names", "address_lines"];
 
-type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
+pub(crate) type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
 
-/// The distinct keys of a payment.
+/// The field and the text of a value, and the keys that release 0.2.0 gave it.
+type Value<'a> = (&'static str, &'a str, PartyKeys);
+
+/// A payment with more candidates is refused. Ordinary ones have fewer than 20.
+const MAX_CANDIDATE_COUNT: usize = 512;
+
+/// The distinct keys of a payment. It dereferences to the *required* keys, which every transaction of
+/// the payment carries.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct PaymentKeys {
+    /// Those that release 0.3.0 derived, then those of the identifiers within values.
     keys: KeyArray,
-    /// Whether the payment has more keys than `keys` holds.
+    /// The number of the latter.
+    embedded_count: usize,
+    /// The keys of the other possible readings of the values, the most likely first.
+    candidates: Vec<ScreeningKey>,
+    /// Whether the payment has more keys than `keys` and `candidates` hold.
     has_overflow: bool,
+    /// Whether those that release 0.3.0 derived already overflow.
+    has_base_overflow: bool,
     /// The keys that release 0.2.0 derived, if they differ: the exact keys, then the variant keys.
     former_keys: Option<Vec<ScreeningKey>>,
     /// The variant keys among those that release 0.2.0 derived.
     variant_count: usize,
+    /// Whether the keys are those of an earlier [`KeyEncoding`].
+    is_earlier_encoding: bool,
     party_digest: Option<Digest>,
     reference_digest: Option<Digest>,
+}
+
+/// The encoding of [`PaymentKeys`] between the processes of a gateway.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "PaymentKeys")]
+struct PaymentKeysLayout {
+    #[serde(serialize_with = "serialize_key_array", deserialize_with = "deserialize_key_array")]
+    keys: KeyArray,
+    embedded_count: usize,
+    candidates: Vec<ScreeningKey>,
+    has_overflow: bool,
+    has_base_overflow: bool,
+    former_keys: Option<Vec<ScreeningKey>>,
+    variant_count: usize,
+    is_earlier_encoding: bool,
+    party_digest: Option<Digest>,
+    reference_digest: Option<Digest>,
+}
+
+const COUNT_OUT_OF_RANGE: &str = "a count of screening keys is out of range";
+
+fn serialize_key_array<S: Serializer>(keys: &KeyArray, sink: S) -> Result<S::Ok, S::Error> {
+    keys[..].serialize(sink)
+}
+
+fn deserialize_key_array<'de, D: Deserializer<'de>>(source: D) -> Result<KeyArray, D::Error> {
+    KeyArray::try_from(&Vec::deserialize(source)?[..])
+        .map_err(|_| serde::de::Error::custom(COUNT_OUT_OF_RANGE))
 }
 
 impl PaymentKeys {
     /// Encodes the keys for another process of the member's gateway. The type does not implement
     /// `Serialize`, so that it cannot reach a disk by accident.
     pub fn serialize_keys<S: Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
-        let Self { keys, has_overflow, former_keys, variant_count, party_digest, reference_digest } =
-            self;
-        (&keys[..], has_overflow, former_keys, variant_count, party_digest, reference_digest)
-            .serialize(sink)
+        PaymentKeysLayout::serialize(self, sink)
     }
 
     /// Decodes the output of [`Self::serialize_keys`].
     pub fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
-        let (keys, has_overflow, former_keys, variant_count, party_digest, reference_digest): (
-            Vec<_>,
-            _,
-            Option<Vec<_>>,
-            _,
-            _,
-            _,
-        ) = Deserialize::deserialize(source)?;
-        let former_count = former_keys.as_ref().unwrap_or(&keys).len();
-        let keys = (KeyArray::try_from(&keys[..]).ok())
-            .filter(|_| (variant_count..=MAX_SCREENING_KEY_COUNT).contains(&former_count))
-            .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))?;
-        Ok(Self { keys, has_overflow, former_keys, variant_count, party_digest, reference_digest })
+        let keys = PaymentKeysLayout::deserialize(source)?;
+        let former_count = keys.former_keys.as_ref().map_or(keys.len(), Vec::len);
+        let is_valid = (keys.variant_count..=MAX_SCREENING_KEY_COUNT).contains(&former_count)
+            && keys.embedded_count <= keys.len()
+            && keys.candidates.len() <= MAX_CANDIDATE_COUNT;
+        is_valid.then_some(keys).ok_or_else(|| serde::de::Error::custom(COUNT_OUT_OF_RANGE))
+    }
+
+    /// The keys of the readings that a value may have by chance, such as 8 letters of a name as a BIC,
+    /// the most likely first. [`Policy::pad_screening_keys`](crate::Policy::pad_screening_keys) selects
+    /// among them.
+    pub fn candidates(&self) -> &[ScreeningKey] {
+        &self.candidates
+    }
+
+    pub(crate) fn is_earlier_encoding(&self) -> bool {
+        self.is_earlier_encoding
     }
 
     /// Fails if the largest size class lacks room for a key. Release 0.2.0 dropped some keys instead, so
@@ -87,10 +134,26 @@ impl PaymentKeys {
         }
     }
 
-    /// Returns the keys that release 0.2.0 derived, if they differ.
-    pub(crate) fn to_former_keys(&self) -> Option<Self> {
-        let keys = self.former_keys.as_ref()?.iter().copied().collect();
-        Some(Self { keys, has_overflow: false, former_keys: None, ..*self })
+    /// The keys that release 0.3.0 derived.
+    fn base_keys(&self) -> &[ScreeningKey] {
+        &self.keys[..self.keys.len().saturating_sub(self.embedded_count)]
+    }
+
+    /// Returns the keys as the earlier `encoding` has them.
+    pub(crate) fn to_earlier_encoding(&self, encoding: KeyEncoding) -> Self {
+        let keys = match (encoding, &self.former_keys) {
+            (KeyEncoding::V2, Some(former_keys)) => former_keys,
+            _ => self.base_keys(),
+        };
+        Self {
+            keys: keys.iter().copied().collect(),
+            embedded_count: 0,
+            candidates: Vec::new(),
+            has_overflow: encoding == KeyEncoding::V3 && self.has_base_overflow,
+            former_keys: self.former_keys.clone(),
+            is_earlier_encoding: true,
+            ..*self
+        }
     }
 
     /// Identifies the parties of the record that the keys were derived from, if there is one.
@@ -105,7 +168,7 @@ impl PaymentKeys {
 
     /// The keys that identified the content in earlier releases.
     pub fn exact_keys(&self) -> &[ScreeningKey] {
-        let keys = self.former_keys.as_deref().unwrap_or(&self.keys);
+        let keys = self.former_keys.as_deref().unwrap_or(self.base_keys());
         &keys[..keys.len().saturating_sub(self.variant_count)]
     }
 }
@@ -133,25 +196,46 @@ impl DerefMut for PaymentKeys {
 impl PaymentRecord {
     /// The order within a list does not change the result.
     pub(crate) fn derive_screening_keys(&self) -> Result<PaymentKeys, PaymentError> {
+        let mut values = Vec::with_capacity(self.iter_screened_values().count());
+        for (field, kind, text) in self.iter_screened_values() {
+            check_length(field, text, MAX_PARTY_LENGTH)?;
+            values.push((field, text, PartyKeys::derive(text, kind)));
+        }
         // If all keys did not fit, release 0.2.0 kept the 2 most general ones of each value.
-        let former = (self.collect_keys(usize::MAX))
-            .or_else(|_| self.collect_keys(MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT))?;
-        let (mut keys, mut has_overflow, mut ordered_count) = (KeyArray::new(), false, 0);
-        for (field, _, text) in self.iter_screened_values() {
-            for key in derive_party_keys(text) {
-                has_overflow |= !keys.contains(&key) && keys.try_push(key).is_err();
+        let former = collect_former_keys(&values, usize::MAX).or_else(|_| {
+            collect_former_keys(&values, MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT)
+        })?;
+        let (mut keys, mut has_base_overflow, mut ordered_count) = (KeyArray::new(), false, 0);
+        let (mut embedded_keys, mut candidates) = (BTreeSet::new(), BTreeMap::new());
+        for (field, text, former_keys) in &values {
+            let value_keys = ValueKeys::derive(text, former_keys);
+            has_base_overflow |= !add_distinct_keys(&mut keys, value_keys.base_keys);
+            embedded_keys.extend(value_keys.embedded_keys);
+            for (rank, key) in value_keys.candidates {
+                let best_rank = candidates.entry(key).or_insert(rank);
+                *best_rank = rank.min(*best_rank);
             }
-            if !LIST_FIELDS.contains(&field) {
+            if !LIST_FIELDS.contains(field) {
                 ordered_count = keys.len();
             }
         }
         keys[ordered_count..].sort_unstable();
+        let base_count = keys.len();
+        let former_keys = (former.keys != keys).then(|| former.keys.to_vec());
+        let has_room = add_distinct_keys(&mut keys, embedded_keys);
+        let mut candidates =
+            Vec::from_iter(candidates.into_iter().filter(|it| !keys.contains(&it.0)));
+        candidates.sort_by_key(|&(_, rank)| rank);
         Ok(PaymentKeys {
-            former_keys: (has_overflow || former.keys != keys).then(|| former.keys.to_vec()),
+            former_keys,
+            embedded_count: keys.len() - base_count,
             keys,
-            has_overflow,
+            candidates: candidates.iter().take(MAX_CANDIDATE_COUNT).map(|it| it.0).collect(),
+            has_overflow: has_base_overflow || !has_room || candidates.len() > MAX_CANDIDATE_COUNT,
+            has_base_overflow,
             variant_count: former.variant_count,
-            party_digest: Some(self.hash_parties()),
+            is_earlier_encoding: false,
+            party_digest: Some(hash_parties(&values)),
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
         })
@@ -162,65 +246,6 @@ impl PaymentRecord {
         let lines =
             self.address_lines.iter().map(|line| ("address_lines", PartyKind::Name, &**line));
         self.iter_parties().chain(lines)
-    }
-
-    /// Hashes the set of normalized values of each screened field; a placeholder is no value. Content
-    /// tags on the ledger depend on the result, so it must be equal in all later releases.
-    fn hash_parties(&self) -> Digest {
-        let values = self.iter_screened_values().filter(|(.., text)| !is_placeholder(text));
-        let mut keys = Vec::from_iter(values.flat_map(|(field, kind, text)| {
-            ScreeningKey::derive_all(text, kind).into_iter().map(move |key| (field, key))
-        }));
-        keys.sort_unstable();
-        keys.dedup();
-        let mut hasher = Hasher::new("payment/parties");
-        for (field, key) in keys {
-            hasher.update([field.len() as u8]);
-            hasher.update(field);
-            hasher.update(key.bucket.to_le_bytes());
-            hasher.update(key.fingerprint.to_le_bytes());
-        }
-        hasher.finish()
-    }
-
-    /// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
-    /// the debtor and creditor is other content.
-    fn collect_keys(&self, max_keys_per_value: usize) -> Result<PaymentKeys, PaymentError> {
-        let (mut keys, mut variant_keys) = (KeyArray::new(), KeyArray::new());
-        let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
-        for (field, kind, text) in self.iter_screened_values() {
-            check_length(field, text, MAX_PARTY_LENGTH)?;
-            let party = PartyKeys::derive(text, kind);
-            let skipped_count = party.keys.len().saturating_sub(max_keys_per_value);
-            for (index, &key) in party.keys.iter().enumerate().skip(skipped_count) {
-                has_debtor |= matches!(field, "debtor" | "debtor_name");
-                has_creditor |= matches!(field, "creditor" | "creditor_name");
-                if keys.contains(&key) {
-                    continue;
-                }
-                variant_keys.retain(|other| *other != key);
-                if keys.len() + variant_keys.len() == MAX_SCREENING_KEY_COUNT {
-                    return Err(PaymentError::new(field, PaymentFault::TooManyParties));
-                }
-                let is_exact = index < party.exact_count && field != "address_lines";
-                if is_exact || skipped_count > 0 { keys.push(key) } else { variant_keys.push(key) }
-            }
-            if !LIST_FIELDS.contains(&field) {
-                ordered_count = keys.len();
-            }
-        }
-        keys[ordered_count..].sort_unstable();
-        variant_keys.sort_unstable();
-        keys.extend(variant_keys.iter().copied());
-        match (has_debtor, has_creditor) {
-            (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
-            (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
-            _ => Ok(PaymentKeys {
-                keys,
-                variant_count: variant_keys.len(),
-                ..PaymentKeys::default()
-            }),
-        }
     }
 
     /// Refuses a new payment whose party is a spreadsheet's error, a rounded number or only a
@@ -254,16 +279,78 @@ impl PaymentRecord {
     }
 }
 
+/// Hashes the set of normalized values of each screened field; a placeholder is no value. Content
+/// tags on the ledger depend on the result, so it must be equal in all later releases.
+fn hash_parties(values: &[Value]) -> Digest {
+    let values = values.iter().filter(|(_, text, _)| !is_placeholder(text));
+    let mut keys = Vec::from_iter(values.flat_map(|(field, _, party)| {
+        party.keys[..party.exact_count].iter().map(|&key| (*field, key))
+    }));
+    keys.sort_unstable();
+    keys.dedup();
+    let mut hasher = Hasher::new("payment/parties");
+    for (field, key) in keys {
+        hasher.update([field.len() as u8]);
+        hasher.update(field);
+        hasher.update(key.bucket.to_le_bytes());
+        hasher.update(key.fingerprint.to_le_bytes());
+    }
+    hasher.finish()
+}
+
+/// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
+/// the debtor and creditor is other content.
+fn collect_former_keys(
+    values: &[Value],
+    max_keys_per_value: usize,
+) -> Result<PaymentKeys, PaymentError> {
+    let (mut keys, mut variant_keys) = (KeyArray::new(), KeyArray::new());
+    let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
+    for &(field, _, ref party) in values {
+        let skipped_count = party.keys.len().saturating_sub(max_keys_per_value);
+        for (index, &key) in party.keys.iter().enumerate().skip(skipped_count) {
+            has_debtor |= matches!(field, "debtor" | "debtor_name");
+            has_creditor |= matches!(field, "creditor" | "creditor_name");
+            if keys.contains(&key) {
+                continue;
+            }
+            variant_keys.retain(|other| *other != key);
+            if keys.len() + variant_keys.len() == MAX_SCREENING_KEY_COUNT {
+                return Err(PaymentError::new(field, PaymentFault::TooManyParties));
+            }
+            let is_exact = index < party.exact_count && field != "address_lines";
+            if is_exact || skipped_count > 0 { keys.push(key) } else { variant_keys.push(key) }
+        }
+        if !LIST_FIELDS.contains(&field) {
+            ordered_count = keys.len();
+        }
+    }
+    keys[ordered_count..].sort_unstable();
+    variant_keys.sort_unstable();
+    keys.extend(variant_keys.iter().copied());
+    match (has_debtor, has_creditor) {
+        (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
+        (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
+        _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len(), ..PaymentKeys::default() }),
+    }
+}
+
+/// Appends those of `new_keys` that `keys` lacks, and returns whether all of them fit.
+fn add_distinct_keys(
+    keys: &mut KeyArray,
+    new_keys: impl IntoIterator<Item = ScreeningKey>,
+) -> bool {
+    new_keys.into_iter().all(|key| keys.contains(&key) || keys.try_push(key).is_ok())
+}
+
 /// Whether `text` is empty or stands for an absent value, as `N/A` and `NOTPROVIDED` do.
 pub fn is_placeholder(text: &str) -> bool {
     let letters = text.chars().filter(|character| character.is_alphanumeric());
-    let letters = letters.map(|letter| letter.to_ascii_uppercase());
+    let mut word = ArrayString::<16>::new();
+    let is_short = letters.map(|it| it.to_ascii_uppercase()).all(|it| word.try_push(it).is_ok());
     // Without their punctuation, these may be names.
     matches!(text.trim(), r"\N" | "(blank)")
-        || PLACEHOLDERS
-            .iter()
-            .chain(&[""])
-            .any(|placeholder| letters.clone().eq(placeholder.chars()))
+        || (is_short && (word.is_empty() || PLACEHOLDERS.contains(&&*word)))
 }
 
 /// Whether `text` is compared with the lists. A placeholder is not, but `Nil` and `Nan` are also names.

@@ -7,8 +7,8 @@ use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Currency, MAX_SCREENING_KEY_COUNT, MemberId, PaymentKeys, SettlementDate, SizeClass,
-    StatementPart,
+    Currency, KeyEncoding, MAX_SCREENING_KEY_COUNT, MemberId, PaymentKeys, SettlementDate,
+    SizeClass, StatementPart,
 };
 
 /// The bytes of the fixed fields and of a full set of keys in [`Payment::to_canonical_bytes`].
@@ -104,16 +104,16 @@ impl Payment {
         bytes
     }
 
-    /// Returns each form that a transaction of this payment can have: with its own keys and, if it
-    /// `may_precede_upgrade`, with those that release 0.2.0 derived.
-    pub fn iter_derivations(
-        &self,
-        may_precede_upgrade: bool,
-    ) -> impl Iterator<Item = Cow<'_, Self>> {
-        let former_keys =
-            may_precede_upgrade.then(|| self.screening_keys.to_former_keys()).flatten();
-        let former = former_keys.map(|screening_keys| Cow::Owned(Self { screening_keys, ..*self }));
-        std::iter::once(Cow::Borrowed(self)).chain(former)
+    /// Returns each form that a transaction of this payment can have if its position has `encoding`: with
+    /// its own keys, and with those of each earlier release down to that encoding.
+    pub fn iter_derivations(&self, encoding: KeyEncoding) -> impl Iterator<Item = Cow<'_, Self>> {
+        let encodings =
+            [KeyEncoding::V3, KeyEncoding::V2].into_iter().filter(move |&it| it >= encoding);
+        let earlier_forms = encodings.map(|encoding| {
+            let screening_keys = self.screening_keys.to_earlier_encoding(encoding);
+            Cow::Owned(Self { screening_keys, ..*self })
+        });
+        std::iter::once(Cow::Borrowed(self)).chain(earlier_forms)
     }
 
     fn encode_fixed_fields(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {

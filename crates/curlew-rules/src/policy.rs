@@ -5,6 +5,7 @@ mod difference;
 mod eligibility;
 mod exemptions;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -13,6 +14,7 @@ pub use difference::{PartDifference, PolicyDifference, PolicyPart};
 pub use eligibility::Eligibility;
 pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
+use crate::parties::KeyArray;
 use crate::{
     BUCKET_COUNT, Currency, MAX_AMOUNT, MAX_MEMBER_COUNT, MemberId, Outcome, Payment, PaymentError,
     PaymentFault, PublicTerms, ScreeningKey, SizeClass, TransactionKind,
@@ -277,16 +279,45 @@ impl Policy {
         table.chunks(self.member_count).nth(usize::from(member.0))
     }
 
-    /// Returns the keys that a transaction of `payment` carries under this policy. Those of encoding
-    /// version 1 are only the exact keys, on which its commitments and their advices depend.
-    pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
+    /// Returns the keys that every transaction of `payment` carries. Under encoding version 1, earlier
+    /// releases had only the exact keys, on which their commitments and advices depend.
+    fn get_required_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
         match self.encoding_version {
-            1 => payment.screening_keys.exact_keys(),
+            1 if payment.screening_keys.is_earlier_encoding() => {
+                payment.screening_keys.exact_keys()
+            }
             _ => &payment.screening_keys,
         }
     }
 
-    /// Whether a transaction under this policy has variant keys, which include those of address lines.
+    /// Returns the keys that a transaction of `payment` must carry under this policy: the required keys,
+    /// and the first listed [candidate](crate::PaymentKeys::candidates), which decides the verdict.
+    pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> Cow<'a, [ScreeningKey]> {
+        let keys = self.get_required_keys(payment);
+        match payment.screening_keys.candidates().iter().find(|&&key| self.is_listed(key)) {
+            Some(&candidate) => [keys, &[candidate]].concat().into(),
+            None => keys.into(),
+        }
+    }
+
+    /// Returns the `key_count` keys of a transaction of `payment`: [`Self::get_screening_keys`], then the
+    /// other candidates that fit, so that a re-audit finds them, and then padding.
+    pub fn pad_screening_keys(&self, payment: &Payment, key_count: usize) -> KeyArray {
+        let mut keys =
+            KeyArray::from_iter(self.get_screening_keys(payment).iter().copied().take(key_count));
+        for &candidate in payment.screening_keys.candidates() {
+            // The proof cannot represent two keys with one fingerprint.
+            if keys.len() < key_count
+                && keys.iter().all(|key| key.fingerprint != candidate.fingerprint)
+            {
+                keys.push(candidate);
+            }
+        }
+        keys.extend(std::iter::repeat_n(ScreeningKey::PADDING, key_count - keys.len()));
+        keys
+    }
+
+    /// Whether earlier releases gave a transaction under this policy variant keys, which include those of address lines.
     pub fn has_variant_keys(&self) -> bool {
         self.encoding_version > 1
     }
@@ -301,7 +332,9 @@ impl Policy {
         let size_class = match SizeClass::find_smallest(key_count) {
             // Commitments bind the class, and version 1 had none between 6 and 12 keys.
             Some(SizeClass::Eight) if self.encoding_version == 1 => SizeClass::Twelve,
-            size_class => size_class.expect("the largest size class holds every payment"),
+            size_class => {
+                size_class.ok_or(PaymentError::new("other_names", PaymentFault::TooManyParties))?
+            }
         };
         let Payment { kind, currency, settlement_date, .. } = *payment;
         Ok(PublicTerms { kind, currency, settlement_date, size_class })
@@ -326,7 +359,7 @@ impl Policy {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));
             }
         }
-        let keys = || self.get_screening_keys(payment).iter().chain([&ScreeningKey::PADDING]);
+        let keys = || self.get_required_keys(payment).iter().chain([&ScreeningKey::PADDING]);
         if keys().any(|a| keys().any(|b| a.fingerprint == b.fingerprint && a != b)) {
             return Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision));
         }

@@ -15,6 +15,18 @@ pub const BUCKET_COUNT: usize = 4096;
 /// The most screening keys that one payment can carry.
 pub const MAX_SCREENING_KEY_COUNT: usize = 48;
 
+/// The rules by which a release derives the keys of a payment. Auditors store only the keys, so a
+/// transaction keeps its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyEncoding {
+    /// Release 0.2.0, and release 0.1.0, which had only its exact keys.
+    V2,
+    /// Release 0.3.0: the keys do not depend on the field.
+    V3,
+    /// Release 0.4.0: adds the identifiers and names within a value.
+    V4,
+}
+
 /// The hash of one normalized identifier or name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScreeningKey {
@@ -104,8 +116,14 @@ impl ScreeningKey {
 
     /// Returns the key by which a name of 11 letters matches a listed BIC that it starts with. No
     /// listed name has a key in this domain, so "Ali Hasanova" does not match "Ali Hasan".
-    fn for_any_branch(institution: &[u8]) -> Self {
+    pub(crate) fn for_any_branch(institution: &[u8]) -> Self {
         Self::from_digest(Digest::compute("curlew/screening-key/1/any-branch", institution))
+    }
+
+    /// Returns the key by which 8 letters within other text match a listed BIC. A list has it only for
+    /// a BIC that is no name, so a listed `Sberbank` does not match `Sberbank Europe`.
+    pub(crate) fn for_embedded_bic(institution: &[u8]) -> Self {
+        Self::from_digest(Digest::compute("screening-key/embedded-bic", institution))
     }
 
     /// Returns the key of an organization's `name` without its legal forms, among those of `scope`.

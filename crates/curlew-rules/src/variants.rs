@@ -2,20 +2,28 @@
 //!
 //! Both sides keep the *exact* keys of their text, and add *variant* keys.
 
+mod embedded;
+mod given_names;
 mod identifiers;
 mod names;
 mod party_keys;
+mod remarks;
 mod tables;
 mod words;
 
 use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
+use embedded::Embedded;
+pub use embedded::has_valid_check_digits;
+pub use given_names::{is_initial, is_institution, is_patronymic, parse_given_names};
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
+pub(crate) use party_keys::ValueKeys;
 pub use party_keys::derive_party_keys;
 use party_keys::{derive_institution_keys, unify_characters};
+pub use remarks::list_leading_names;
 
 use crate::normalization::NormalizedText;
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
@@ -26,11 +34,20 @@ use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
 pub struct PartyKeys {
     pub(crate) keys: ArrayVec<ScreeningKey, 6>,
     pub(crate) exact_count: usize,
+    /// The key of the text without its legal forms and titles, if it has been derived.
+    reduced_key: Option<ScreeningKey>,
+    kind: PartyKind,
+    /// Whether release 0.3.0 gave the text the same keys.
+    is_plain_code: bool,
 }
 
 impl PartyKeys {
     /// Derives the distinct keys of `text`, found in a field for `kind`.
     pub fn derive(text: &str, kind: PartyKind) -> Self {
+        if let Some((exact_key, bank_key)) = identifiers::derive_plain_code_keys(text) {
+            let keys = [exact_key].into_iter().chain(bank_key).collect();
+            return Self { keys, exact_count: 1, kind, reduced_key: None, is_plain_code: true };
+        }
         let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));
         let exact_count = keys.len();
         let Identifiers { code, is_iban, bank_key, bic, other_words } = Identifiers::find(text);
@@ -40,20 +57,20 @@ impl PartyKeys {
             Some(ScreeningKey::from_normalized(code.as_identifier()))
         });
         let is_one_word = text.is_ascii() && !text.trim().contains(char::is_whitespace);
-        let last_key = match &code {
-            _ if is_iban => bank_key,
+        let reduced_key = match &code {
+            _ if is_iban => None,
             Some(code) if code.has_digit() && is_one_word => None,
             _ => names::derive_reduced_key(text),
         };
         // 3 characters beside an IBAN are its currency.
         let holder = other_words.filter(|words| words.trim().len() > 3);
         let holder_key = holder.and_then(|name| names::derive_reduced_key(&name));
-        for key in code_keys.into_iter().chain([holder_key, last_key]).flatten() {
+        for key in code_keys.into_iter().chain([holder_key, bank_key, reduced_key]).flatten() {
             if exact_count > 0 && !keys.contains(&key) {
                 keys.push(key);
             }
         }
-        Self { keys, exact_count }
+        Self { keys, exact_count, kind, reduced_key, is_plain_code: false }
     }
 
     /// The keys, from the most literal to the most general.
@@ -82,7 +99,21 @@ pub fn expand_listed_identifier(identifier: &str) -> Vec<ScreeningKey> {
     for identifier in list_encodings(identifier) {
         identifiers::derive_listed_keys(&identifier, &mut keys);
     }
+    if !keys.is_empty() {
+        keys.extend(Embedded::find(&unify_characters(identifier)).keys);
+    }
     keys
+}
+
+/// Returns the key by which other text that contains the BIC `identifier` matches it. A BIC with a digit
+/// needs none.
+pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
+    let text = unify_characters(identifier);
+    let code = identifiers::extract_code(&text.to_uppercase())
+        .unwrap_or_else(|| NormalizedText::new(&text).remove_punctuation());
+    let institution = code.as_identifier();
+    (code.is_bic() && institution.iter().all(u8::is_ascii_alphabetic))
+        .then(|| ScreeningKey::for_embedded_bic(institution))
 }
 
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.
@@ -95,6 +126,9 @@ fn list_encodings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
 pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     let mut keys = expand_listed_identifier(text);
     keys.extend(derive_party_keys(text));
+    let code = NormalizedText::new(text).remove_punctuation();
+    let is_name = code.is_bic_or_name() && code.as_identifier() != code.as_name();
+    keys.extend(derive_embedded_bic_key(text).filter(|_| !is_name));
     // A re-audit also evaluates the transactions of earlier releases.
     for kind in [PartyKind::Identifier, PartyKind::Name] {
         keys.extend(PartyKeys::derive(text, kind).keys);
@@ -102,8 +136,7 @@ pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     let institution_keys = derive_institution_keys(text);
     keys.retain(|key| !institution_keys.contains(key));
     // The first 8 letters of a name with the syntax of a BIC are another party.
-    let code = NormalizedText::new(text).remove_punctuation();
-    if code.is_bic_or_name() && code.as_identifier() != code.as_name() {
+    if is_name {
         let prefix_keys = expand_listed_identifier(&String::from_utf8_lossy(code.as_identifier()));
         let party_keys = derive_party_keys(text);
         keys.retain(|key| party_keys.contains(key) || !prefix_keys.contains(key));

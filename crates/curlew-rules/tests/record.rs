@@ -4,9 +4,9 @@ mod common;
 
 use common::{EUR, build_directory, build_record, convert_record};
 use curlew_rules::{
-    AmountError, Currency, DirectoryError, EntryKind, LimitRow, MAX_AMOUNT, MemberDirectory,
-    MemberId, Payment, PaymentFault, PaymentRecord, Policy, ScreeningKey, SettlementDate,
-    SizeClass, expand_listed_name, format_amount, parse_amount,
+    AmountError, Currency, DirectoryError, EntryKind, KeyEncoding, LimitRow, MAX_AMOUNT,
+    MemberDirectory, MemberId, Payment, PaymentFault, PaymentRecord, Policy, ScreeningKey,
+    SettlementDate, SizeClass, expand_listed_name, format_amount, parse_amount,
 };
 use proptest::prelude::*;
 
@@ -185,8 +185,9 @@ fn payment_has_every_key_of_each_party_or_is_refused() {
     }
     // Release 0.2.0 accepted this payment without a third of its keys.
     let payment = convert_record(&build_names(24, ", "));
-    let has_terms = payment.iter_derivations(true).map(|it| policy.get_public_terms(&it).is_ok());
-    assert_eq!(Vec::from_iter(has_terms), [false, true]);
+    let has_terms =
+        payment.iter_derivations(KeyEncoding::V2).map(|it| policy.get_public_terms(&it).is_ok());
+    assert_eq!(Vec::from_iter(has_terms), [false, false, true]);
 }
 
 #[test]
@@ -210,7 +211,7 @@ fn placeholder_has_no_key_and_a_rounded_number_is_refused() {
 }
 
 #[test]
-fn variant_keys_change_neither_the_content_nor_a_version_1_transaction() {
+fn variant_keys_change_neither_the_content_nor_a_stored_version_1_transaction() {
     let payment = convert_record(&edit_record(|record| record.creditor = "Avocet Ltd".into()));
     let expected =
         [ScreeningKey::from_identifier("DEBTOR-17"), ScreeningKey::from_name("AVOCETLTD")];
@@ -218,10 +219,42 @@ fn variant_keys_change_neither_the_content_nor_a_version_1_transaction() {
         Payment { screening_keys: expected.into_iter().collect(), ..payment.clone() };
     assert_eq!(payment.to_canonical_bytes(), exact_payment.to_canonical_bytes());
     let version_1 = Policy::decode(&[&[1, 3, 0, 2][..], &[0; 4 + 2 * 4096]].concat()).unwrap();
-    assert_eq!(version_1.get_screening_keys(&payment), expected);
+    for stored in payment.iter_derivations(KeyEncoding::V2).skip(1) {
+        assert_eq!(*version_1.get_screening_keys(&stored), expected);
+    }
+    assert_eq!(*version_1.get_screening_keys(&payment), payment.screening_keys[..]);
     let keys = version_1.replace_exemptions([]).unwrap().get_screening_keys(&payment);
     assert_eq!(
         (keys[0], &keys[1..3], keys.len()),
         (ScreeningKey::from_name("DEBTOR17"), &expected[..], 4)
     );
+}
+
+#[test]
+fn stored_payment_has_the_keys_of_its_release() {
+    let iban = "DE89370400440532013000";
+    let record = PaymentRecord {
+        debtor: "Bank XEVLFRPP".into(),
+        creditor: format!("{iban}EUR"),
+        ..build_record()
+    };
+    let payment = convert_record(&record);
+    let policy = Policy::new(3, [], [], SizeClass::Two).unwrap();
+    let list_keys = |encoding| {
+        let forms = payment.iter_derivations(encoding);
+        Vec::from_iter(forms.map(|form| policy.pad_screening_keys(&form, 6).to_vec()))
+    };
+    let mut stored_keys = vec![ScreeningKey::PADDING; 6];
+    stored_keys[..2]
+        .copy_from_slice(&[&record.debtor, &record.creditor].map(|it| ScreeningKey::from_name(it)));
+    let mut new_keys = stored_keys.clone();
+    new_keys[2] = ScreeningKey::from_identifier(iban);
+    new_keys[3] = curlew_rules::derive_embedded_bic_key("XEVLFRPP").unwrap();
+    let [actual] = &list_keys(KeyEncoding::V4)[..] else { panic!("a new payment has one form") };
+    assert_eq!(actual[..4], new_keys[..4]);
+    assert_eq!(list_keys(KeyEncoding::V3), [actual.clone(), stored_keys]);
+    for form in payment.iter_derivations(KeyEncoding::V2) {
+        assert_eq!(form.to_canonical_bytes(), payment.to_canonical_bytes());
+        assert_eq!(form.to_identity_bytes(), payment.to_identity_bytes());
+    }
 }

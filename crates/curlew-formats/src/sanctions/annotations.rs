@@ -5,12 +5,12 @@ use std::sync::LazyLock;
 
 use curlew_rules::{
     MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
-    is_incomplete_name,
+    is_incomplete_name, is_institution, list_leading_names,
 };
 use regex::Regex;
 
 use super::entry::{NAME_SEPARATOR, is_number};
-use super::persons::{is_family_name, is_institution, parse_given_names, remove_remark};
+use super::persons::{is_family_name, is_name_with_bic_syntax, parse_given_names, remove_remark};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 use crate::table::is_date;
 
@@ -59,7 +59,7 @@ static INVERTED_NAME: LazyLock<Regex> = LazyLock::new(|| {
 static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let (word, number) = (r"\p{Lu}\p{Ll}{2}\p{L}*", r"[1-9]\d{0,3}");
     let letters = r"(?:\p{Lu}|\p{Ll}\p{Lu})\p{L}{2,}";
-    let shapes = format!(r"{word}[-.]?{number}\p{{L}}*|\p{{Lu}}{{4,}}{number}|{number}{letters}");
+    let shapes = format!(r"{word}[-.]?{number}\p{{L}}*|\p{{L}}{{3,}}{number}|{number}{letters}");
     Regex::new(&format!("^(?:{shapes})$")).expect("valid pattern")
 });
 
@@ -160,6 +160,21 @@ pub(super) fn split_line(line: &str) -> LineValues {
             }
             name => result.possible_values.extend(name.map(|(name, _)| name.to_owned())),
         }
+    }
+    // A comma, a colon and brackets have their own readings above.
+    let is_joined =
+        |name: &&str| !text[name.len()..].trim_start().starts_with([',', ':', '(', ')', '[', ']']);
+    for name in list_leading_names(&text).into_iter().filter(is_joined).filter(|it| is_name(it)) {
+        result.possible_values.extend(split_value(name).values);
+    }
+    // `ABCDFRPP-KST` is a BIC with its branch code.
+    let code = compact_identifier(&text.replace(|it: char| it.is_ascii_punctuation(), ""));
+    if text.contains(|it: char| it.is_ascii_punctuation())
+        && !text.contains(',')
+        && classify_identifier(&code) == Some(Scheme::Bic)
+        && !is_name_with_bic_syntax(&text, &text)
+    {
+        result.possible_values.push(code);
     }
     let words = Vec::from_iter(remove_remark(&text).split_whitespace());
     let words = words.iter().copied().filter(|word| words.len() == 2 && !is_capitalized(word));

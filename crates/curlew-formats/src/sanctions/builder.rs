@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
-    EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, expand_listed_identifier, expand_listed_name,
-    has_business_term, is_screened,
+    EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, derive_embedded_bic_key,
+    expand_listed_identifier, expand_listed_name, has_business_term, is_screened,
 };
 
 use super::annotations::{LineValues, is_numbered_name, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
-use super::persons::{ends_with_family_name, is_family_name};
+use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
@@ -66,9 +66,15 @@ impl ListBuilder {
         for name in family_names {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
         }
-        for value in values.iter().chain(&possible_values) {
-            if values.contains(value) || !is_family_name(value, text) {
-                self.add_identifier(entry_index, value);
+        for (index, value) in values.iter().chain(&possible_values).enumerate() {
+            let is_written_as_name = is_name_with_bic_syntax(value, text);
+            let mut is_standard = false;
+            if index < values.len() || !is_family_name(value, text) {
+                self.add_keys(entry_index, &expand_listed_identifier(value));
+                if !is_written_as_name {
+                    self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice());
+                    is_standard = self.count_standard_identifier(entry_index, value);
+                }
             }
             // The words of `Li, Yi` and `Bo Yi Xu` are too short for `is_word`.
             let is_phrase = value.contains([',', ' ']) && !value.contains(char::is_numeric);
@@ -77,7 +83,15 @@ impl ListBuilder {
             let is_code = value.split_whitespace().any(is_number)
                 && value.split_whitespace().filter(|word| is_word(word)).count() < 2
                 && !has_business_term(value);
-            if (has_word && !is_code) || is_numbered_name(value) {
+            let is_name = (has_word && !is_code) || is_numbered_name(value);
+            // A line that has several values is not one itself.
+            if !is_standard && (usize::from(values.len() > 1)..values.len()).contains(&index) {
+                match is_name {
+                    true => self.names.insert(ScreeningKey::from_name(value)),
+                    false => self.other_identifiers.insert(ScreeningKey::from_identifier(value)),
+                };
+            }
+            if is_name {
                 self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Unknown));
                 if ends_with_family_name(value) {
                     self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Person));
@@ -89,7 +103,7 @@ impl ListBuilder {
 
     /// Adds an entry of an official list, or extends the one with the same reference.
     pub(super) fn add_entry(&mut self, entry: Entry) -> Result<(), InputError> {
-        let Entry { reference, is_alias, kind, names, identifiers, warnings } = entry;
+        let Entry { reference, names, .. } = &entry;
         if reference.is_empty() {
             return Err(InputError::new("an entry has no id; the file may be truncated"));
         }
@@ -98,10 +112,16 @@ impl ListBuilder {
                 format!("entry {reference} has no name; the list's layout may have changed");
             return Err(InputError::new(cause));
         }
+        self.add_values(entry)
+    }
+
+    /// Like [`Self::add_entry`], for an entry that has a name or an identifier.
+    pub(super) fn add_values(&mut self, entry: Entry) -> Result<(), InputError> {
+        let Entry { reference, is_alias, kind, names, identifiers, warnings } = entry;
         for warning in warnings {
             self.add_warning(format!("entry {reference}: {warning}"));
         }
-        let name = names[0].clone();
+        let name = names.iter().chain(&identifiers).next().cloned().unwrap_or_default();
         let next_index = self.entries.len() as u32;
         let entry_index =
             *self.entry_indices_by_reference.entry(reference.clone()).or_insert(next_index);
@@ -120,7 +140,12 @@ impl ListBuilder {
             self.add_keys(entry_index, &keys);
         }
         for identifier in identifiers.iter().filter(|identifier| !is_short_number(identifier)) {
-            self.add_identifier(entry_index, identifier);
+            let keys = expand_listed_identifier(identifier);
+            self.add_keys(entry_index, &keys);
+            if !self.count_standard_identifier(entry_index, identifier) {
+                self.other_identifiers.extend(keys.first());
+            }
+            self.add_keys(entry_index, derive_embedded_bic_key(identifier).as_slice());
             // Publishers punctuate numbers that payments mostly write without punctuation.
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(identifier));
         }
@@ -134,18 +159,15 @@ impl ListBuilder {
         }
     }
 
-    fn add_identifier(&mut self, entry_index: u32, text: &str) {
-        let keys = expand_listed_identifier(text);
-        self.add_keys(entry_index, &keys);
+    /// Counts `text` and returns true if it is a BIC, an LEI or an IBAN.
+    fn count_standard_identifier(&mut self, entry_index: u32, text: &str) -> bool {
         let code = compact_identifier(text);
-        let Some(scheme) = classify_identifier(&code) else {
-            self.other_identifiers.extend(keys.first());
-            return;
-        };
+        let Some(scheme) = classify_identifier(&code) else { return false };
         if scheme != Scheme::Iban {
             self.entries_with_bic_or_lei.insert(entry_index);
         }
         self.standard_identifiers.insert((scheme, code));
+        true
     }
 
     fn add_keys(&mut self, entry_index: u32, keys: &[ScreeningKey]) {

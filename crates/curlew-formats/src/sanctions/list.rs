@@ -22,6 +22,8 @@ pub enum ListFormat {
     UkCsv,
     /// OpenSanctions' `targets.simple.csv`.
     OpenSanctionsCsv,
+    /// A CSV file with the type of each party.
+    TypedCsv,
 }
 
 impl fmt::Display for ListFormat {
@@ -34,6 +36,7 @@ impl fmt::Display for ListFormat {
             Self::UnXml => "UN XML",
             Self::UkCsv => "UK CSV",
             Self::OpenSanctionsCsv => "OpenSanctions CSV",
+            Self::TypedCsv => "typed CSV",
         })
     }
 }

@@ -11,6 +11,7 @@ use regex::Regex;
 
 use super::annotations::{remove_comment, split_line};
 use super::builder::ListBuilder;
+use super::typed::TYPED_FORM;
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{classify_identifier, compact_identifier};
@@ -122,10 +123,10 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
         || (text.contains(',') && !is_name_with_commas(text))
         || text.chars().count() > MAX_PARTY_LENGTH
     {
-        return Err(InputError::new(
+        return Err(InputError::new(format!(
             "unrecognized list, expected an official list or one identifier or name a line, with a \
-             space after any comma in a name",
-        ));
+             space after any comma in a name, or {TYPED_FORM}"
+        )));
     }
     Ok(text.to_owned())
 }

@@ -2,9 +2,11 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod embedded;
 mod encodings;
 mod mixed_text;
 mod name_parts;
+mod readings;
 
 use common::{assert_error, write_file};
 use curlew_formats::{
@@ -41,7 +43,7 @@ fn assert_matches(list: &SanctionsList, listed: &str, unlisted: &str) {
                     "{CSV_HEADER},creditor,{column}\np,m01,m02,1,EUR,2027-01-08,D0,C0,\"{cell}\""
                 ));
                 let keys = record.unwrap().validate().unwrap().screening_keys;
-                keys.iter().any(|key| list.keys().contains(key))
+                keys.iter().chain(keys.candidates()).any(|key| list.keys().contains(key))
             });
             assert_eq!(actual, [expected; 2], "{query}");
             assert_eq!(list.find_entry(query).is_some(), expected, "{query}");

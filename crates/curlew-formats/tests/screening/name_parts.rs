@@ -175,10 +175,10 @@ fn any_part_of_a_name_may_be_a_business_term() {
 fn word_after_known_given_names_is_a_family_name() {
     let list = read_list("Ivo Karl Bank\nAnna Greta Sa\nOTTO K. WORKS").unwrap();
     assert_matches(&list, "Ivo Bank|Bank, Ivo K.|Anna Sa|Otto Works", "Karl Bank");
-    let list = read_list(
-        "Stilt Plover Bank\nIvo Dunlin Bank\nIvo Karl Ltd\nAnna Greta SA\nNorth West Power",
-    );
-    assert_matches(&list.unwrap(), "", "Stilt Bank|Ivo Bank|Ivo Ltd|Anna SA|North Power");
+    let list = read_list("Ivo Karl Ltd\nAnna Greta SA\nNorth West Power\nStilt Plover Shipping");
+    assert_matches(&list.unwrap(), "", "Ivo Ltd|Anna SA|North Power|Stilt Shipping");
+    let list = read_list("type,name\norganization,Stilt Plover Bank\norganization,Ivo Dunlin Bank");
+    assert_matches(&list.unwrap(), "", "Stilt Bank|Ivo Bank");
 }
 
 #[test]
@@ -204,7 +204,7 @@ fn generational_suffix_is_no_family_name() {
         assert_matches(&list, &listed, "Karl Plover|Ivo Plover IV");
     }
     assert_matches(&read_list("Plover III, Ivo Karl").unwrap(), "Ivo Plover", "");
-    assert_matches(&read_list("Avocet Star III").unwrap(), "", "Avocet Star");
+    assert_matches(&read_list("type,name\nvessel,Avocet Star III").unwrap(), "", "Avocet Star");
 }
 
 #[test]
@@ -214,7 +214,8 @@ fn name_of_one_word_with_a_number_matches_with_a_legal_form() {
         assert_matches(&list, &format!("{name}|{name} GmbH|LLC {name}"), "Tech25 GmbH|Avocet LLC");
     }
     for identifier in ["ACCT-17", "PAYER0017", "AB1234", "XBLKGB22"] {
-        assert_matches(&read_list(identifier).unwrap(), identifier, &format!("{identifier}9 Ltd"));
+        let other_name = format!("{}9 Ltd", identifier.replace("GB22", "GB23"));
+        assert_matches(&read_list(identifier).unwrap(), identifier, &other_name);
         assert!(read_list(identifier).unwrap().keys().len() <= 2, "{identifier}");
     }
 }
@@ -233,14 +234,12 @@ fn family_name_in_capitals_may_have_one_letter_or_no_case() {
 
 /// The line also has the syntax of a vessel's name.
 #[test]
-#[should_panic(expected = "Ivo Plover")]
-fn known_issue_person_with_one_given_name_matches_without_a_numeral() {
+fn person_with_one_given_name_matches_without_a_numeral() {
     assert_matches(&read_list("Ivo Plover III").unwrap(), "Ivo Plover", "Plover");
 }
 
 /// The initials also have the syntax of a family name in capitals.
 #[test]
-#[should_panic(expected = "Ivo Plover")]
-fn known_issue_person_matches_without_joined_middle_initials() {
+fn person_matches_without_joined_middle_initials() {
     assert_matches(&read_list("Ivo KL Plover").unwrap(), "Ivo Plover", "Plover");
 }

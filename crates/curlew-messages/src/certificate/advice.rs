@@ -90,7 +90,7 @@ impl AdvisedTransaction {
         payment: &'a Payment,
         opening: &Opening,
     ) -> Result<Cow<'a, Payment>, AdviceError> {
-        (payment.iter_derivations(network.may_precede_upgrade(self.position)))
+        (payment.iter_derivations(network.get_key_encoding(self.position)))
             .find(|payment| self.check_opening(policy, payment, opening).is_ok())
             .ok_or(AdviceError::NotOpened(self.position))
     }

@@ -47,6 +47,9 @@ const NUMBER_LABELS: [&str; 9] = ["INN", "MMSI", "OGRN", "БИК", "ИНН", "О
 /// A shorter code identifies nobody without its label.
 const MIN_CODE_LENGTH: usize = 5;
 
+/// The address of a SWIFT terminal.
+const TERMINAL_ADDRESS_LENGTH: usize = 12;
+
 const IBAN_LENGTHS: RangeInclusive<usize> = 15..=34;
 
 /// An IBAN of 34 characters has this many groups of 4.
@@ -72,7 +75,8 @@ pub fn is_rounded_number(text: &str) -> bool {
 
 /// Returns `text` after its first label word and the separator.
 pub(super) fn remove_label_word(text: &str) -> Option<&str> {
-    LABEL_WORDS.iter().find_map(|label| {
+    let initial = text.as_bytes().first()?.to_ascii_uppercase();
+    LABEL_WORDS.iter().filter(|label| label.as_bytes()[0] == initial).find_map(|label| {
         let (word, rest) = text.split_at_checked(label.len())?;
         if !word.eq_ignore_ascii_case(label) {
             return None;
@@ -106,6 +110,20 @@ pub(super) fn extract_labeled_code(text: &str) -> Option<NormalizedText> {
         let is_grouped = matches!(value.find(' '), Some(4 | 6 | 8));
         let has_bic_label = text.starts_with("BIC") || text.starts_with("SWIFT");
         Some(NormalizedText::new(value)).filter(|it| has_bic_label && is_grouped && it.is_bic())
+    })
+}
+
+/// Returns the keys that every release gave `text`, if it is like most identifiers: capitals and digits,
+/// without a label, and too long for a BIC. They are its exact key and the bank of an IBAN.
+pub(super) fn derive_plain_code_keys(text: &str) -> Option<(ScreeningKey, Option<ScreeningKey>)> {
+    let code = text.as_bytes();
+    let is_plain_code = code.len() > TERMINAL_ADDRESS_LENGTH
+        && code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
+        && code.iter().any(u8::is_ascii_digit)
+        && !ATTACHED_LABELS.iter().chain(&NUMBER_LABELS).any(|label| text.starts_with(label));
+    is_plain_code.then(|| {
+        let bank_key = has_iban_syntax(code).then(|| derive_bank_key(code)).flatten();
+        (ScreeningKey::from_normalized(code), bank_key)
     })
 }
 
@@ -151,7 +169,7 @@ pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
     let is_code = code.has_digit() || bytes.ends_with(b"XXX") || !(is_spaced || is_capitalized);
     // The address of a SWIFT terminal has one letter between the BIC and its branch code.
     if is_code
-        && bytes.len() == 12
+        && bytes.len() == TERMINAL_ADDRESS_LENGTH
         && bytes[8].is_ascii_alphabetic()
         && is_bic(&bytes[..8])
         && (!is_spaced || bytes.ends_with(b"XXX"))

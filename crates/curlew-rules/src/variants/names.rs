@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use super::given_names::{is_patronymic, parse_given_names};
 use super::tables::{Family, TABLES};
 use super::words::{LegalForm, Words};
 use crate::ScreeningKey;
@@ -32,7 +33,11 @@ const PARTICLES: &str = "AB ABD ABDUL ABO ABOU ABU AD AF AG AIT AL AN AP AR AS A
     IN LA LAS LE LO LOS MAC MC OULD TEN TER UL UR VAN VOM VON Y ZU";
 
 /// The generational suffixes that are no salutation.
-const GENERATIONS: [&str; 6] = ["II", "III", "IV", "JNR", "SNR", "SR"];
+const GENERATIONS: [&str; 13] =
+    ["2ND", "3RD", "4TH", "II", "III", "IV", "V", "VI", "JNR", "JUNIOR", "SENIOR", "SNR", "SR"];
+
+/// Any generic word of this length may be a personal name, as `Bank` is.
+const MAX_SHORT_WORD_LENGTH: usize = 6;
 
 /// Bounds the titles, and the particles, of one name that are also read as given names.
 const MAX_AMBIGUOUS_WORD_COUNT: usize = 4;
@@ -135,6 +140,12 @@ pub fn is_distinctive_name(text: &str) -> bool {
     ReducedName::new(text).words.is_distinctive()
 }
 
+/// Whether `text` has only legal forms, as the end of `Acme, Inc.` does.
+pub(super) fn is_legal_form(text: &str) -> bool {
+    let words = Words::new(text);
+    words.remove_legal_forms(&words.find_legal_forms(false)).word_count() == 0
+}
+
 /// Whether `name` may continue on another line: it fills a line, or is only a legal form.
 pub fn is_incomplete_name(name: &str) -> bool {
     fills_line(name) || ReducedName::new(name).words.word_count() == 0
@@ -167,7 +178,7 @@ pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<Scr
         if kind == EntryKind::Person
             || (kind == EntryKind::Unknown && [name, spelling].into_iter().any(may_be_person))
         {
-            add_person(spelling, keys);
+            add_person(spelling, kind, keys);
         }
         if matches!(kind, EntryKind::Person | EntryKind::Unknown)
             && let Some((family_name, given_names)) = spelling.split_once(',')
@@ -234,8 +245,8 @@ fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
     }
 }
 
-/// Whether `name` has no business term other than particles, initials, titles, terms that are also
-/// personal names, as in `Jane West`, and a family name of one word, as in `Bank, Jane`.
+/// Whether `name` has no business term other than particles, initials, titles, terms that may be
+/// personal names, as in `Jane West`, and a family name of one word, as in `Trading, Jane`.
 fn may_be_person(name: &str) -> bool {
     let all_words = Words::new(name);
     let is_generic = all_words.count_generic_words() == all_words.word_count();
@@ -251,7 +262,9 @@ fn may_be_person(name: &str) -> bool {
             let is_affix = |word| is_particle(word) || (word.len() == 1 && indices.start > 0);
             (is_inner && iter_form().all(is_affix)) || iter_form().all(is_personal_name)
         };
-        let other_words = words.filter(|_, word| !is_particle(word) && !is_personal_name(word));
+        let is_short = |word: &[u8]| !is_generic && word.len() <= MAX_SHORT_WORD_LENGTH;
+        let other_words = words
+            .filter(|_, word| !is_particle(word) && !is_personal_name(word) && !is_short(word));
         other_words.count_generic_words() == 0
             && words.find_legal_forms(false).iter().all(is_name_part)
     };
@@ -316,9 +329,12 @@ fn list_titled_readings(name: &str) -> Vec<String> {
     readings.map(|text| retain_words(text, &Words::new(text).remove_salutations())).collect()
 }
 
+fn is_generation(normalized_word: &[u8]) -> bool {
+    GENERATIONS.iter().any(|it| it.as_bytes() == normalized_word)
+}
+
 /// Returns `name` without its generational suffix, and with that suffix joined to the family name.
 fn list_generation_readings(name: &str) -> Vec<String> {
-    let is_generation = |word: &[u8]| GENERATIONS.iter().any(|it| it.as_bytes() == word);
     let words = Words::new(name).filter(|index, word| index == 0 || !is_generation(word));
     let joined = (name.rsplit_once(' '))
         .filter(|(_, suffix)| is_generation(Words::new(suffix).as_bytes()))
@@ -331,7 +347,7 @@ fn list_generation_readings(name: &str) -> Vec<String> {
 /// Adds the variants of `name` with and without its titles, and with its particles separate and
 /// attached, since a title or a particle may also be a given name. Adds `name` truncated after a title
 /// too.
-fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
+fn add_person(name: &str, kind: EntryKind, keys: &mut Vec<ScreeningKey>) {
     // One title of each length.
     for title in ["MR", "MRS", "PROF", "PROF."] {
         add_reduced_line(&format!("{title} {name}"), keys);
@@ -339,37 +355,90 @@ fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     let mut readings = BTreeSet::from([name.to_owned()]);
     let untitled = remove_title_words(name);
     let texts = [list_titled_readings(name), list_generation_readings(&untitled), vec![untitled]];
-    for text in texts.into_iter().flatten() {
+    let mut texts = texts.concat();
+    if kind == EntryKind::Unknown {
+        texts.extend(Vec::from_iter(texts.iter().filter_map(|text| separate_initials(text))));
+    }
+    for text in texts {
         readings.extend((0..=MAX_AMBIGUOUS_WORD_COUNT).map(|count| attach_particles(&text, count)));
         readings.insert(text);
     }
     for reading in &readings {
         let mut splits = Vec::from([true, false].map(|it| split_person_name(reading, it)));
+        if kind == EntryKind::Unknown {
+            splits.extend(list_positional_splits(reading, keys));
+        }
+        splits.sort_unstable();
         splits.dedup();
-        splits.into_iter().for_each(|split| add_name_parts(reading, split, keys));
+        splits.into_iter().for_each(|split| add_name_parts(split, keys));
     }
+}
+
+/// Returns `name` with `K. L.` for a later word such as `KL`, if it has one among words in lower case.
+fn separate_initials(name: &str) -> Option<String> {
+    let format_word = |(index, word): (usize, &str)| {
+        let is_initials = index > 0
+            && word.chars().all(char::is_uppercase)
+            && word.chars().count() <= MAX_INITIALS_LENGTH
+            && !is_generation(word.as_bytes());
+        match is_initials {
+            true => Vec::from_iter(word.chars().map(|letter| format!("{letter}."))).join(" "),
+            false => word.to_owned(),
+        }
+    };
+    let text = Vec::from_iter(name.split_whitespace().enumerate().map(format_word)).join(" ");
+    (name.contains(char::is_lowercase) && text != name).then_some(text)
+}
+
+/// Returns the given names and the family name if that is the last word of `name` or its first, unless
+/// a comma, or a word in capitals at the other end, shows that it is not. Adds the key of the given names
+/// before a first word that is likely one of them too, as in `Kim Jong Un`.
+fn list_positional_splits<'a>(
+    name: &'a str,
+    keys: &mut Vec<ScreeningKey>,
+) -> Vec<(Vec<&'a str>, String)> {
+    let words = Vec::from_iter(name.split_whitespace());
+    let has_other_text = name.contains(|it: char| it.is_numeric() || ",:(/".contains(it));
+    let ([first_word, second_word, .., last_word], false) = (&words[..], has_other_text) else {
+        return Vec::new();
+    };
+    let is_marked = |word: &str| {
+        name.contains(char::is_lowercase)
+            && word.chars().filter(|it| it.is_uppercase()).count() > MAX_INITIALS_LENGTH
+    };
+    let has_patronymic = |word: &str| is_patronymic(&word.to_lowercase());
+    let mut splits = Vec::new();
+    if !is_marked(first_word) && !has_patronymic(last_word) {
+        splits.push((words[..words.len() - 1].to_vec(), (*last_word).to_owned()));
+    }
+    if !is_marked(last_word) && !has_patronymic(second_word) {
+        match parse_given_names(&format!("{first_word} {second_word}")) {
+            Some(_) => keys.push(derive_name_key(&Words::new(&format!(
+                "{} {first_word}",
+                words[1..].join(" ")
+            )))),
+            None => splits.push((words[1..].to_vec(), (*first_word).to_owned())),
+        }
+    }
+    splits
 }
 
 /// Adds a person's `name` in both orders: with all, all but one and none of its middle names, and with
 /// middle initials.
-fn add_name_parts(
-    name: &str,
-    (given_names, family_name): (Vec<&str>, String),
-    keys: &mut Vec<ScreeningKey>,
-) {
+fn add_name_parts((given_names, family_name): (Vec<&str>, String), keys: &mut Vec<ScreeningKey>) {
     let [first_name, middle_names @ ..] = &given_names[..] else { return };
     let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
-    let family_words = Words::new(&family_name);
-    let has_particle =
-        family_words.word_count() > 1 && family_words.iter().next().is_some_and(is_particle);
-    // Only a comma or a particle shows which of two parts is the family name.
-    if (middle_names.is_empty() && !name.contains(',') && !has_particle)
-        || [*first_name, &family_name].iter().any(is_initial)
-    {
+    if [*first_name, &family_name].iter().any(is_initial) {
         return;
     }
-    let mut add_parts =
-        |parts: [&str; 3]| keys.push(derive_name_key(&Words::new(&parts.join(" "))));
+    let mut add_parts = |parts: [&str; 3]| {
+        let words = Words::new(&parts.join(" "));
+        // `Oil Bank` is what remains of many names, and nobody's own.
+        let is_personal = |word| TABLES.personal_names.contains(word) || is_particle(word);
+        if words.count_generic_words() < words.word_count() || words.iter().all(is_personal) {
+            keys.push(derive_name_key(&words));
+        }
+    };
     let omit_name = |index| [&middle_names[..index], &middle_names[index + 1..]].concat().join(" ");
     let selections = (0..middle_names.len()).map(omit_name);
     for selection in selections.chain([String::new(), middle_names.join(" ")]) {

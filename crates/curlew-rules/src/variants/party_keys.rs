@@ -1,30 +1,91 @@
 //! The keys of one value of a payment. They do not depend on its field.
 
 use std::borrow::Cow;
+use std::iter::repeat;
 
 use smallvec::SmallVec;
 use unicode_normalization::UnicodeNormalization;
 
+use super::PartyKeys;
+use super::embedded::Embedded;
 use super::identifiers::{
     derive_bank_key, extract_code, extract_labeled_code, find_all_bics, has_iban_syntax,
     remove_label_word, split_all_ibans,
 };
 use super::names::{derive_reduced_key, has_business_term};
+use super::remarks::{list_leading_names, list_trailing_names};
 use crate::normalization::NormalizedText;
 use crate::{PartyKind, ScreeningKey, is_screened};
 
-/// Returns the distinct keys under which a payment and `curlew screen` compare `text` with the lists.
+/// How likely a reading of a value is the intended one, in descending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    /// A BIC with a digit.
+    Bic,
+    Probable,
+    Possible,
+    Remote,
+}
+
+/// The key of a reading that a value may have by chance.
+pub(crate) type Candidate = (Rank, ScreeningKey);
+
+/// The keys of one value, with repetitions.
 ///
-/// Commitments and advices depend on the result. A later release that changes it must keep this
-/// derivation for stored transactions, as [`PartyKeys`](super::PartyKeys) keeps the previous one.
-pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
-    if !is_screened(text) {
-        return SmallVec::new();
+/// Commitments and advices depend on them. A later release that changes them needs another
+/// [`KeyEncoding`](crate::KeyEncoding), and must keep this derivation for stored transactions.
+#[derive(Default)]
+pub(crate) struct ValueKeys {
+    /// Those that release 0.3.0 derived too.
+    pub(crate) base_keys: SmallVec<[ScreeningKey; 6]>,
+    /// Those of the identifiers within the value.
+    pub(crate) embedded_keys: SmallVec<[ScreeningKey; 2]>,
+    pub(crate) candidates: Vec<Candidate>,
+}
+
+impl ValueKeys {
+    /// Reuses those of the `former_keys` of `text` that have not changed.
+    pub(crate) fn derive(text: &str, former_keys: &PartyKeys) -> Self {
+        if !is_screened(text) {
+            return Self::default();
+        }
+        let unified_text = &*unify_characters(text);
+        let Embedded { mut keys, bank_keys, any_branch_key, mut candidates } =
+            Embedded::find(unified_text);
+        // A comma precedes a given name, and no branch code.
+        keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
+        let leading_names =
+            list_leading_names(unified_text).into_iter().zip(repeat(Rank::Probable));
+        let trailing_names =
+            list_trailing_names(unified_text).into_iter().zip(repeat(Rank::Possible));
+        for (name, rank) in leading_names.chain(trailing_names) {
+            let exact_keys = ScreeningKey::derive_for_listed_name(name).into_iter();
+            candidates.extend(exact_keys.chain(derive_reduced_key(name)).map(|key| (rank, key)));
+        }
+        let base_keys =
+            derive_base_keys(unified_text, Some(former_keys).filter(|_| unified_text == text));
+        Self { base_keys, embedded_keys: keys, candidates }
     }
-    let text = &*unify_characters(text);
+}
+
+/// Returns every key under which a payment and `curlew screen` compare `text` with the lists, with
+/// repetitions.
+pub fn derive_party_keys(text: &str) -> Vec<ScreeningKey> {
+    let ValueKeys { base_keys, embedded_keys, candidates } =
+        ValueKeys::derive(text, &PartyKeys::derive(text, PartyKind::Name));
+    base_keys.into_iter().chain(embedded_keys).chain(candidates.iter().map(|it| it.1)).collect()
+}
+
+fn derive_base_keys(text: &str, former_keys: Option<&PartyKeys>) -> SmallVec<[ScreeningKey; 6]> {
+    if let Some(former) = former_keys.filter(|it| it.is_plain_code) {
+        return former.keys[..].into();
+    }
     let uppercase_text = text.to_ascii_uppercase();
     // A name's exact keys find a listed identifier too, and the reverse does not hold.
-    let mut keys = SmallVec::from_iter(ScreeningKey::derive_all(text, PartyKind::Name));
+    let mut keys: SmallVec<_> = match former_keys.filter(|it| it.kind == PartyKind::Name) {
+        Some(former) => former.keys[..former.exact_count].into(),
+        None => ScreeningKey::derive_all(text, PartyKind::Name).into_iter().collect(),
+    };
     let mut add_key = |key| {
         if !keys.contains(&key) {
             keys.push(key);
@@ -45,7 +106,10 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
     };
     // 3 characters beside an IBAN are its currency.
     let holder = other_words.as_deref().filter(|words| words.len() > 3);
-    let name = if codes.iter().any(is_code) { holder } else { Some(text) };
+    let name_key = match codes.iter().any(is_code) {
+        true => holder.and_then(derive_reduced_key),
+        false => former_keys.and_then(|it| it.reduced_key).or_else(|| derive_reduced_key(text)),
+    };
     for code in codes.iter().chain(&find_all_bics(&uppercase_text)) {
         // Most identifiers are their own code, which then needs no second hash.
         if code.as_bytes() != text.as_bytes() {
@@ -55,7 +119,7 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
                 .for_each(&mut add_key);
         }
     }
-    name.and_then(derive_reduced_key).into_iter().chain(derive_bank_keys(&codes)).for_each(add_key);
+    name_key.into_iter().chain(derive_bank_keys(&codes)).for_each(add_key);
     keys
 }
 
@@ -75,10 +139,15 @@ pub(super) fn derive_institution_keys(text: &str) -> Vec<ScreeningKey> {
     let text = unify_characters(text).to_ascii_uppercase();
     let mut codes = split_all_ibans(&text).0;
     codes.extend(extract_code(&text));
-    let is_one_code = extract_code(&text).is_some_and(|code| code.is_bic());
-    let bics = find_all_bics(&text).into_iter().filter(|_| !is_one_code);
+    let own_bic = extract_code(&text).filter(NormalizedText::is_bic);
+    let own_key = own_bic.map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
+    let bics = find_all_bics(&text).into_iter().filter(|_| own_key.is_none());
     let bic_keys = bics.map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
-    derive_bank_keys(&codes).chain(bic_keys).collect()
+    let Embedded { bank_keys, candidates, .. } = Embedded::find(&text);
+    let embedded_bics = candidates.iter().filter(|it| it.0 == Rank::Bic).map(|it| it.1);
+    let embedded_keys =
+        bank_keys.into_iter().chain(embedded_bics).filter(|&key| Some(key) != own_key);
+    derive_bank_keys(&codes).chain(bic_keys).chain(embedded_keys).collect()
 }
 
 fn derive_bank_keys(codes: &[NormalizedText]) -> impl Iterator<Item = ScreeningKey> {

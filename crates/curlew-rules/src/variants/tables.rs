@@ -1,7 +1,6 @@
 //! The word tables in `data/`, and the letters that look alike.
 
-use std::collections::{BTreeMap, HashSet};
-use std::ops::Bound;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::LazyLock;
 
 use crate::normalization::NormalizedText;
@@ -40,14 +39,23 @@ impl Family {
 }
 
 /// Normalized terms of one or more words.
-pub(super) struct Terms<T>(BTreeMap<Vec<u8>, T>);
+pub(super) struct Terms<T>(HashMap<Vec<u8>, (T, bool)>);
 
 impl<T: Copy> Terms<T> {
+    /// Indexes every prefix of `terms`.
+    fn new(terms: BTreeMap<Vec<u8>, T>) -> Self {
+        let mut prefixes = HashMap::new();
+        for (term, value) in terms {
+            for length in 0..=term.len() {
+                prefixes.entry(term[..length].to_vec()).or_insert((value, length == term.len()));
+            }
+        }
+        Self(prefixes)
+    }
+
     /// Returns the value of the first term that starts with `prefix`, and whether the term equals it.
     pub(super) fn find_by_prefix(&self, prefix: &[u8]) -> Option<(T, bool)> {
-        let (term, &value) =
-            self.0.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded)).next()?;
-        term.starts_with(prefix).then_some((value, term.len() == prefix.len()))
+        self.0.get(prefix).copied()
     }
 }
 
@@ -87,9 +95,9 @@ pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
         }
     }
     titles.extend(salutations.clone());
-    let [titles, salutations, prefixes] = [titles, salutations, prefixes].map(Terms);
+    let [titles, salutations, prefixes] = [titles, salutations, prefixes].map(Terms::new);
     Tables {
-        legal_forms: Terms(forms),
+        legal_forms: Terms::new(forms),
         titles,
         salutations,
         prefixes,

@@ -187,6 +187,13 @@ impl Words {
         if has_title { self.filter(|index, _| index == 1) } else { self }
     }
 
+    /// Removes the salutation after a given name, as in `JANE MRS`.
+    pub(super) fn remove_last_title(self) -> Self {
+        let last_index = self.word_count().saturating_sub(1);
+        let has_title = self.match_term(&TABLES.salutations, last_index, false).is_some();
+        if has_title { self.filter(|index, _| index < last_index) } else { self }
+    }
+
     pub(super) fn count_generic_words(&self) -> usize {
         self.iter().filter(|&word| TABLES.generic_words.contains(word)).count()
     }

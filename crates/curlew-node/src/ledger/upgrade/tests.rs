@@ -246,6 +246,7 @@ fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
     let mut key_counts = BTreeSet::new();
     for OpenedCommitment { advice, terms, commitment } in lines {
         let payment = advice.payment.to_payment(&directory).unwrap();
+        let payment = payment.iter_derivations(curlew_rules::KeyEncoding::V2).last().unwrap();
         let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
         let actual = opening.compute_commitment(&policy, &payment).unwrap();
         assert_eq!(actual, (terms, commitment), "{}", advice.payment.payment_id);
@@ -260,6 +261,7 @@ fn opening_of_an_earlier_release_binds_no_payment_id() {
     let OpenedCommitment { mut advice, commitment, .. } = lines.remove(0);
     advice.payment.payment_id.push('x');
     let payment = advice.payment.to_payment(&directory).unwrap();
+    let payment = payment.iter_derivations(curlew_rules::KeyEncoding::V2).last().unwrap();
     let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
     assert_eq!(opening.compute_commitment(&policy, &payment).unwrap().1, commitment);
     assert!(!opening.binds_payment_id());

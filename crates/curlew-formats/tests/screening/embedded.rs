@@ -1,0 +1,169 @@
+//! A BIC, IBAN, LEI or wallet is screened whatever surrounds it.
+
+use curlew_formats::{SanctionsList, read_exemptions};
+use curlew_rules::{MemberDirectory, Payment, PaymentRecord, Policy, SizeClass};
+use proptest::prelude::*;
+
+use crate::common::write_file;
+use crate::{assert_matches, format_id, read_list, read_ofac_entries};
+
+const BICS: [&str; 3] = ["XEVLFRPP", "SHRKGB2L", "ALFARUMM"];
+
+/// IBANs of a country in the registry and of one outside it, an LEI, and the examples of BIP 173 and of
+/// Base58Check.
+const CHECKED_IDENTIFIERS: [&str; 7] = [
+    "DE89370400440532013000",
+    "FR1420041010050500013M02606",
+    "IR580540105180021273113007",
+    "5493001KJTIIGC8Y1R12",
+    "0x1f2e3d4c5b6a79880716253443526170f9e8d7c6",
+    "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4",
+    "1BvBMSEYstWetqTFn5Au4m4GFg7xJaNVN2",
+];
+
+/// Wallets without a checksum that Curlew can verify, and an IBAN with wrong check digits.
+const UNCHECKED_IDENTIFIERS: [&str; 3] = [
+    "TShrike7aLLetAddress4fNoChecksumX9",
+    "7Shrike5So1anaAddressQ2w3e4r5t6y7u8i9oPaSdFg",
+    "NL00SHRK0417164300",
+];
+
+fn iter_identifiers() -> impl Iterator<Item = &'static str> {
+    BICS.into_iter().chain(CHECKED_IDENTIFIERS).chain(UNCHECKED_IDENTIFIERS)
+}
+
+fn build_policy(list: &SanctionsList) -> Policy {
+    Policy::new(1, [], list.keys().iter().copied(), SizeClass::Two).unwrap()
+}
+
+/// Returns a payment with `value` in each party field in turn.
+fn build_payments(value: &str) -> [Payment; 9] {
+    let edits: [fn(&mut PaymentRecord, String); 9] = [
+        |record, value| record.debtor = value,
+        |record, value| record.creditor = value,
+        |record, value| record.debtor_name = Some(value),
+        |record, value| record.creditor_name = Some(value),
+        |record, value| record.debtor_agent = Some(value),
+        |record, value| record.creditor_agent = Some(value),
+        |record, value| record.other_identifiers.push(value),
+        |record, value| record.other_names.push(value),
+        |record, value| record.address_lines.push(value),
+    ];
+    edits.map(|edit| {
+        let mut record = PaymentRecord {
+            payment_id: "p".into(),
+            member: "m01".into(),
+            counterparty: "m01".into(),
+            debtor: "D0".into(),
+            creditor: "C0".into(),
+            amount: "1".into(),
+            currency: "EUR".into(),
+            settlement_date: "2027-01-08".into(),
+            ..PaymentRecord::default()
+        };
+        edit(&mut record, value.to_owned());
+        record.validate().unwrap();
+        record.to_payment(&MemberDirectory::new(["m01"]).unwrap()).unwrap()
+    })
+}
+
+#[test]
+fn identifier_matches_beside_any_affix() {
+    let affixes = [
+        ("", "-KST"),
+        ("", "EUR"),
+        ("ETH ", ""),
+        ("ethereum:", "?x=1"),
+        ("REF", "0001"),
+        ("счёт", "руб"),
+    ];
+    for identifier in iter_identifiers() {
+        let official = read_ofac_entries(&[("Entity", "SNIPE", &format_id("Wallet", identifier))]);
+        for list in [read_list(identifier).unwrap(), official] {
+            for (prefix, suffix) in affixes {
+                let text = format!("{prefix}{identifier}{suffix}");
+                assert_matches(&list, &text, &format!("{prefix}{}{suffix}", &identifier[1..7]));
+            }
+        }
+    }
+}
+
+#[test]
+fn grouped_identifier_matches_beside_other_text() {
+    for identifier in BICS.iter().chain(&CHECKED_IDENTIFIERS) {
+        let groups = Vec::from_iter(identifier.as_bytes().chunks(4).map(String::from_utf8_lossy));
+        for separator in [" ", "-", "."] {
+            let text = groups.join(separator);
+            assert_matches(
+                &read_list(identifier).unwrap(),
+                &format!("Beta{text}EUR|x {text} 7"),
+                "",
+            );
+        }
+    }
+}
+
+#[test]
+fn reaudit_finds_an_identifier_that_is_listed_later() {
+    let empty_policy = build_policy(&read_list("# Nobody").unwrap());
+    for identifier in BICS.iter().chain(&CHECKED_IDENTIFIERS) {
+        let policy = build_policy(&read_list(identifier).unwrap());
+        for text in [
+            format!("{identifier}-KST"),
+            format!("Beta Bank {identifier}"),
+            format!("REF{identifier}EUR"),
+        ] {
+            for payment in build_payments(&text) {
+                let stored_keys = empty_policy.pad_screening_keys(&payment, 12);
+                assert!(stored_keys.iter().any(|&key| policy.is_listed(key)), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn ordinary_name_takes_no_further_key_and_matches_no_name_within_it() {
+    let list =
+        read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER")
+            .unwrap();
+    assert_matches(
+        &list,
+        "Sberbank|Anderson|Kalashnikov",
+        "Sberbank Europe AG|John Anderson|SANDERSON TRADING|Khalihasanov|MARIA KALASHNIKOVA|\
+         IVO MARTINEZ|MEMBER012|SUPPLIER 0012",
+    );
+    let [payment, ..] = build_payments("INTERNATIONAL TELECOMMUNICATIONS HOLDINGS LIMITED, LONDON");
+    assert!(!payment.screening_keys.candidates().is_empty());
+    assert_eq!(build_policy(&list).get_screening_keys(&payment).len(), 3);
+}
+
+#[test]
+fn exemption_clears_the_letters_of_a_bic_within_a_name_and_not_the_bic() {
+    let mut list = read_list("ALFARUMM\nSHRKGB2L").unwrap();
+    assert_matches(&list, "Alfarummel Ltd", "");
+    list.remove_keys(&read_exemptions(write_file("Alfarummel Ltd\nREFSHRKGB2L7")).unwrap());
+    assert_matches(&list, "ALFARUMM|ALFARUMMKST|SHRKGB2L", "Alfarummel Ltd");
+    let mut list = read_list("ALFARUMM").unwrap();
+    list.remove_keys(&read_exemptions(write_file("ALFARUMM")).unwrap());
+    assert_matches(&list, "", "ALFARUMM|ALFARUMM-KST|Beta ALFARUMM");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(0), ..ProptestConfig::default() })]
+
+    #[test]
+    fn listed_identifier_decides_the_verdict_in_every_field(
+        identifier in prop::sample::select(Vec::from_iter(iter_identifiers())),
+        prefix in "[A-Za-z0-9 :/,(é-]{0,14}",
+        suffix in "[A-Za-z0-9 :/,)Ж-]{0,14}",
+        is_lowercase: bool,
+    ) {
+        let policy = build_policy(&read_list(identifier).unwrap());
+        let text = format!("{prefix}{identifier}{suffix}");
+        for payment in build_payments(&if is_lowercase { text.to_lowercase() } else { text }) {
+            let keys = policy.get_screening_keys(&payment);
+            prop_assert!(keys.iter().any(|&key| policy.is_listed(key)));
+            prop_assert!(policy.pad_screening_keys(&payment, 12).starts_with(&keys));
+        }
+    }
+}

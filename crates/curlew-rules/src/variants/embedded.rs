@@ -1,0 +1,402 @@
+//! Finds the identifiers inside a value by their structure and check digits, whatever surrounds them.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use sha2::{Digest as _, Sha256};
+use smallvec::SmallVec;
+
+use super::identifiers::derive_bank_key;
+use super::party_keys::{Candidate, Rank};
+use crate::ScreeningKey;
+use crate::normalization::{NormalizedText, is_country_code, is_serial_number_prefix};
+
+/// The countries by the length of their IBANs: those of the ISO 13616 registry, and those that issue
+/// IBANs without being in it, such as Iran.
+const IBAN_COUNTRIES: [(u8, &str); 18] = [
+    (15, "NO"),
+    (16, "BE"),
+    (18, "DK FI FK FO GL NL SD"),
+    (19, "MK SI"),
+    (20, "AT BA EE KZ LT LU MN XK"),
+    (21, "CH HR LI LV"),
+    (22, "BG BH CR DE GB GE IE ME RS VA"),
+    (23, "AE GI IL IQ OM SO TL"),
+    (24, "AD CZ ES MD RO SA SE SK TN VG"),
+    (25, "AO CV GW LY MZ PT ST"),
+    (26, "DZ IR IS TR"),
+    (27, "BI CF CG CM DJ FR GA GQ GR IT KM MC MG MR SM TD"),
+    (28, "AL AZ BF BJ BY CI CY DO GT HN HU LB MA ML NE NI PL SN SV TG"),
+    (29, "BR EG PS QA UA"),
+    (30, "JO KW MU YE"),
+    (31, "MT SC"),
+    (32, "LC"),
+    (33, "RU"),
+];
+
+/// Indexed by the two letters of a country. 0 if it has no IBAN.
+static IBAN_LENGTHS: LazyLock<[[u8; 26]; 26]> = LazyLock::new(|| {
+    let mut lengths = [[0; 26]; 26];
+    for (length, countries) in IBAN_COUNTRIES {
+        for code in countries.split(' ').map(str::as_bytes) {
+            lengths[usize::from(code[0] - b'A')][usize::from(code[1] - b'A')] = length;
+        }
+    }
+    lengths
+});
+
+/// Without the branch code (ISO 9362).
+const BIC_LENGTH: usize = 8;
+
+/// ISO 17442.
+const LEI_LENGTH: usize = 20;
+
+/// `0x` and 40 hexadecimal digits.
+const ETHEREUM_LENGTH: usize = 42;
+
+/// A word of this length may be the address of a wallet.
+const MIN_WALLET_LENGTH: usize = 26;
+
+/// The usual lengths of Base58Check addresses.
+const BASE58_LENGTHS: [usize; 3] = [34, 33, 35];
+
+/// The characters after the `1` in the Bech32 addresses of 20 and 32 bytes (BIP 173), with and without a
+/// witness version.
+const BECH32_DATA_LENGTHS: [usize; 4] = [39, 59, 38, 58];
+
+/// The letters before that `1`, from `bc` to `cosmos`.
+const BECH32_PREFIX_LENGTHS: Range<usize> = 2..7;
+
+/// The lengths of addresses whose checksum is absent, unknown or lost with the letter case.
+const WALLET_LENGTHS: [usize; 8] = [33, 34, 35, 42, 43, 44, 62, 95];
+
+/// The candidates within a word grow with its length, so a longer word has only those at its ends.
+const MAX_SEARCHED_WORD_LENGTH: usize = 72;
+
+/// Stands for a letter or digit that no identifier has.
+const FOREIGN_CHARACTER: u8 = b'?';
+
+/// The identifiers inside one value.
+#[derive(Default)]
+pub(super) struct Embedded {
+    /// Those that check digits or word boundaries establish.
+    pub(super) keys: SmallVec<[ScreeningKey; 2]>,
+    /// The banks of the IBANs among them.
+    pub(super) bank_keys: SmallVec<[ScreeningKey; 2]>,
+    /// The institution, if the value is a BIC of 11 letters with a separator before its branch code.
+    pub(super) any_branch_key: Option<ScreeningKey>,
+    /// Those that the value may have by chance.
+    pub(super) candidates: Vec<Candidate>,
+}
+
+/// The letters and digits of a value.
+struct Scanner {
+    /// As written.
+    characters: SmallVec<[u8; 64]>,
+    /// In upper case.
+    code: SmallVec<[u8; 64]>,
+    /// Whether a word starts or ends at each offset, the end of `code` included.
+    is_boundary: SmallVec<[bool; 64]>,
+    /// The identifiers of [`Embedded::keys`].
+    established: SmallVec<[Range<usize>; 2]>,
+    result: Embedded,
+}
+
+impl Embedded {
+    /// `text` has [unified characters](super::party_keys::unify_characters).
+    pub(super) fn find(text: &str) -> Self {
+        // A BIC alone has its exact key.
+        if text.len() <= BIC_LENGTH {
+            return Self::default();
+        }
+        let mut scanner = Scanner::new(text);
+        scanner.find_ibans();
+        if scanner.code.len() >= MIN_WALLET_LENGTH {
+            scanner.find_ethereum_addresses();
+            scanner.find_base58_addresses();
+            scanner.find_bech32_addresses();
+        }
+        scanner.find_leis();
+        if scanner.code.len() >= MIN_WALLET_LENGTH {
+            scanner.find_long_words();
+        }
+        scanner.find_bics();
+        scanner.result
+    }
+}
+
+impl Scanner {
+    fn new(text: &str) -> Self {
+        let (characters, mut is_boundary) = match text.bytes().all(|it| it.is_ascii_alphanumeric())
+        {
+            true => (SmallVec::from_slice(text.as_bytes()), SmallVec::from_elem(false, text.len())),
+            false => Self::remove_separators(text),
+        };
+        is_boundary.push(true);
+        is_boundary[0] = true;
+        let mut code = SmallVec::from_slice(&characters);
+        code.make_ascii_uppercase();
+        Self {
+            characters,
+            code,
+            is_boundary,
+            established: SmallVec::new(),
+            result: Embedded::default(),
+        }
+    }
+
+    /// Returns the letters and digits of `text`, and whether each starts a word.
+    fn remove_separators(text: &str) -> (SmallVec<[u8; 64]>, SmallVec<[bool; 64]>) {
+        let (mut characters, mut is_boundary) = (SmallVec::new(), SmallVec::new());
+        let mut follows_separator = true;
+        for character in text.chars() {
+            let byte = match character {
+                _ if !character.is_alphanumeric() => None,
+                _ if character.is_ascii() => Some(character as u8),
+                _ => match NormalizedText::new(character.encode_utf8(&mut [0; 4])).as_bytes() {
+                    &[byte] if byte.is_ascii_alphanumeric() => Some(byte),
+                    _ => Some(FOREIGN_CHARACTER),
+                },
+            };
+            let is_separator = byte.is_none_or(|byte| byte == FOREIGN_CHARACTER);
+            if let Some(byte) = byte {
+                characters.push(byte);
+                is_boundary.push(follows_separator || is_separator);
+            }
+            follows_separator = is_separator;
+        }
+        (characters, is_boundary)
+    }
+
+    fn iter_windows(&self, length: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        (length..=self.code.len()).map(move |end| end - length..end)
+    }
+
+    fn is_aligned(&self, range: &Range<usize>) -> bool {
+        self.is_boundary[range.start] && self.is_boundary[range.end]
+    }
+
+    fn is_within_word(&self, range: &Range<usize>) -> bool {
+        !self.is_boundary[range.start + 1..range.end].contains(&true)
+    }
+
+    fn is_within_identifier(&self, range: &Range<usize>) -> bool {
+        self.established.iter().any(|it| it.start <= range.start && range.end <= it.end)
+    }
+
+    fn add_identifier(&mut self, range: Range<usize>) {
+        // A whole value has its exact key.
+        if range.len() < self.code.len() {
+            self.result.keys.push(ScreeningKey::from_normalized(&self.code[range.clone()]));
+        }
+        self.established.push(range);
+    }
+
+    fn add_candidate(&mut self, rank: Rank, range: Range<usize>) {
+        if range.len() < self.code.len() {
+            self.result.candidates.push((rank, ScreeningKey::from_normalized(&self.code[range])));
+        }
+    }
+
+    /// A list may have an IBAN with wrong check digits, so that is a candidate.
+    fn find_ibans(&mut self) {
+        for Range { start, .. } in self.iter_windows(IBAN_COUNTRIES[0].0.into()) {
+            let [first @ b'A'..=b'Z', second @ b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..] =
+                self.code[start..]
+            else {
+                continue;
+            };
+            let length = IBAN_LENGTHS[usize::from(first - b'A')][usize::from(second - b'A')];
+            let range = start..start + usize::from(length);
+            let Some(iban) = self.code.get(range.clone()).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            if self.is_within_identifier(&range) {
+                continue;
+            }
+            if has_valid_check_digits(iban[4..].iter().chain(&iban[..4])) {
+                self.result.bank_keys.extend(derive_bank_key(iban));
+                self.add_identifier(range);
+            } else {
+                self.add_candidate(Rank::Possible, range);
+            }
+        }
+    }
+
+    fn find_ethereum_addresses(&mut self) {
+        for range in self.iter_windows(ETHEREUM_LENGTH) {
+            if let [b'0', b'X', digits @ ..] = &self.code[range.clone()]
+                && digits.iter().all(u8::is_ascii_hexdigit)
+            {
+                self.add_identifier(range);
+            }
+        }
+    }
+
+    fn find_base58_addresses(&mut self) {
+        let has_checksum = |address: &[u8], alphabet| {
+            let mut bytes = [0; 35];
+            let length = bs58::decode(address).with_alphabet(alphabet).onto(&mut bytes);
+            (length.ok().and_then(|length| bytes[..length].split_last_chunk::<4>()))
+                .is_some_and(|(data, sum)| Sha256::digest(Sha256::digest(data)).starts_with(sum))
+        };
+        for length in BASE58_LENGTHS {
+            for range in self.iter_windows(length) {
+                let address = &self.characters[range.clone()];
+                let alphabet = match address[0] {
+                    b'r' => bs58::Alphabet::RIPPLE,
+                    _ => bs58::Alphabet::BITCOIN,
+                };
+                if !self.is_within_identifier(&range)
+                    && !address
+                        .iter()
+                        .any(|it| matches!(*it, b'0' | b'O' | b'I' | b'l' | FOREIGN_CHARACTER))
+                    && has_checksum(address, alphabet)
+                {
+                    self.add_identifier(range);
+                }
+            }
+        }
+    }
+
+    fn find_bech32_addresses(&mut self) {
+        for data_length in BECH32_DATA_LENGTHS {
+            for Range { start: separator, end } in self.iter_windows(1 + data_length) {
+                let is_address = |&start: &usize| {
+                    str::from_utf8(&self.code[start..end])
+                        .is_ok_and(|it| bech32::decode(it).is_ok())
+                };
+                if self.code[separator] == b'1'
+                    && !self.is_within_identifier(&(separator..end))
+                    && let Some(start) = (BECH32_PREFIX_LENGTHS
+                        .filter_map(|length| separator.checked_sub(length)))
+                    .find(is_address)
+                {
+                    self.add_identifier(start..end);
+                }
+            }
+        }
+    }
+
+    /// One window in 97 has the check digits of an LEI, so only a word establishes one.
+    fn find_leis(&mut self) {
+        for range in self.iter_windows(LEI_LENGTH) {
+            let lei = &self.code[range.clone()];
+            if !lei[LEI_LENGTH - 2..].iter().all(u8::is_ascii_digit)
+                || self.is_within_identifier(&range)
+            {
+                continue;
+            }
+            let is_word = self.is_aligned(&range) && self.is_within_word(&range);
+            match (has_valid_check_digits(lei.iter()), is_word) {
+                (true, true) => self.add_identifier(range),
+                (true, false) | (false, true) => self.add_candidate(Rank::Probable, range),
+                (false, false) => {}
+            }
+        }
+    }
+
+    /// Adds each other word that may be the address of a wallet, and its parts that may.
+    fn find_long_words(&mut self) {
+        let mut start = 0;
+        for end in 1..=self.code.len() {
+            if !self.is_boundary[end] {
+                continue;
+            }
+            let word = std::mem::replace(&mut start, end)..end;
+            if word.len() < MIN_WALLET_LENGTH || self.is_within_identifier(&word) {
+                continue;
+            }
+            let overlaps = |it: &Range<usize>| it.start < word.end && word.start < it.end;
+            let has_digit = self.code[word.clone()].iter().any(u8::is_ascii_digit);
+            if has_digit && !self.established.iter().any(overlaps) && word.len() < self.code.len() {
+                self.result.keys.push(ScreeningKey::from_normalized(&self.code[word.clone()]));
+            } else {
+                self.add_candidate(Rank::Probable, word.clone());
+            }
+            // A number or a hash holds no address.
+            if has_digit && !self.code[word.clone()].iter().all(u8::is_ascii_hexdigit) {
+                self.add_word_parts(word);
+            }
+        }
+    }
+
+    fn add_word_parts(&mut self, word: Range<usize>) {
+        let is_searched = word.len() <= MAX_SEARCHED_WORD_LENGTH;
+        for length in MIN_WALLET_LENGTH..word.len() {
+            let is_usual = WALLET_LENGTHS.contains(&length);
+            for start in word.start..=word.end - length {
+                let is_at_end = start == word.start || start + length == word.end;
+                let rank = match (is_usual, is_at_end) {
+                    (true, true) => Rank::Possible,
+                    (true, false) if is_searched || length > MAX_SEARCHED_WORD_LENGTH => {
+                        Rank::Remote
+                    }
+                    (false, true) if is_searched => Rank::Remote,
+                    _ => continue,
+                };
+                self.add_candidate(rank, start..start + length);
+            }
+        }
+    }
+
+    /// A BIC has no check digits, and a third of all words of 8 letters have its syntax.
+    fn find_bics(&mut self) {
+        if self.code.len() == BIC_LENGTH {
+            return;
+        }
+        let is_whole_bic = crate::is_bic(&self.code);
+        if is_whole_bic && self.code.ends_with(b"XXX") {
+            return;
+        }
+        for range @ Range { start, end } in self.iter_windows(BIC_LENGTH) {
+            let bic = &self.code[range.clone()];
+            if !is_country_code([bic[4], bic[5]]) {
+                continue;
+            }
+            // No location code starts with 0 or 1, and `MEMBER012` does not contain `MEMBER01`.
+            let is_serial_number = matches!(bic[6], b'0' | b'1')
+                && !self.is_boundary[end]
+                && self.code[end].is_ascii_digit();
+            if !bic[..4].iter().all(u8::is_ascii_alphabetic)
+                || bic.contains(&FOREIGN_CHARACTER)
+                || [1, 2, 3, 5, 7].iter().any(|offset| self.is_boundary[start + offset])
+                || is_serial_number
+                || is_serial_number_prefix(bic)
+                || self.is_within_identifier(&range)
+            {
+                continue;
+            }
+            let has_digit = bic.iter().any(u8::is_ascii_digit);
+            if is_whole_bic && start == 0 {
+                // The exact keys have this one, unless punctuation precedes the branch code.
+                let is_punctuated = !has_digit && self.is_boundary[end];
+                self.result.any_branch_key =
+                    is_punctuated.then(|| ScreeningKey::for_any_branch(bic));
+                if has_digit || is_punctuated || self.is_within_word(&(0..self.code.len())) {
+                    continue;
+                }
+            }
+            let ends_word =
+                [end, end + 3].iter().any(|&it| self.is_boundary.get(it) == Some(&true));
+            let rank = match (self.is_boundary[start], ends_word) {
+                (true, true) => Rank::Probable,
+                (false, false) => Rank::Remote,
+                _ => Rank::Possible,
+            };
+            self.result.candidates.push(match has_digit {
+                true => (Rank::Bic, ScreeningKey::from_normalized(bic)),
+                false => (rank, ScreeningKey::for_embedded_bic(bic)),
+            });
+        }
+    }
+}
+
+/// Whether `code` has the remainder 1 in ISO 7064 MOD 97-10, with its letters as the numbers 10 to 35.
+pub fn has_valid_check_digits<'a>(mut code: impl Iterator<Item = &'a u8>) -> bool {
+    let remainder = code.try_fold(0, |remainder, &byte| {
+        let value = char::from(byte).to_digit(36)?;
+        Some((remainder * if value < 10 { 10 } else { 100 } + value) % 97)
+    });
+    remainder == Some(1)
+}

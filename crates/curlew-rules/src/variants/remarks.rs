@@ -1,0 +1,95 @@
+//! The names in a value that also has a place, a remark or another name.
+
+use smallvec::SmallVec;
+
+use super::given_names::{is_initial, parse_given_names};
+use super::names::{has_business_term, is_distinctive_name, is_legal_form};
+use super::words::Words;
+
+/// Bounds the work for one value.
+const MAX_SEPARATOR_COUNT: usize = 12;
+
+/// How a character separates two parts of a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Separator {
+    /// May also precede given names, as in `Doe, Jane` and `DOE/JANE`.
+    Comma,
+    /// Is rare within a name.
+    Dash,
+    /// Is common within a name, as in `Jane Doe-Roe` and `Jane (Janie) Doe`.
+    Inner,
+}
+
+/// Returns the offsets at which each separator of `text` starts and ends.
+fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
+    if text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b' ') {
+        return SmallVec::new();
+    }
+    let separators = text.char_indices().filter_map(|(start, character)| {
+        let end = start + character.len_utf8();
+        let is_spaced = || text[..start].ends_with(' ') || text[end..].starts_with(' ');
+        let separator = match character {
+            '/' | '\\' | '-' if is_spaced() => Separator::Dash,
+            ',' | '/' | '\\' | '،' | '、' => Separator::Comma,
+            ';' | ':' | '|' | '–' | '—' | '\n' | '\t' => Separator::Dash,
+            '-' | '(' | ')' | '[' | ']' => Separator::Inner,
+            _ => return None,
+        };
+        Some((start, end, separator))
+    });
+    separators.take(MAX_SEPARATOR_COUNT).collect()
+}
+
+/// Returns each start of `text` that may be a whole name, as in `Example Ltd, London`.
+pub fn list_leading_names(text: &str) -> Vec<&str> {
+    let separators = find_separators(text);
+    let names = separators.iter().enumerate().filter_map(|(index, &(start, end, separator))| {
+        let name = text[..start].trim();
+        let next_separator = separators[index + 1..].iter().find(|it| it.2 != Separator::Inner);
+        let next_part = text[end..next_separator.map_or(text.len(), |it| it.0)].trim();
+        let has_words = name.contains(' ');
+        // In `ACCT/17`, the slash is part of an identifier.
+        let is_code = || {
+            !text[start..].starts_with(',')
+                && !text.contains(' ')
+                && text.contains(char::is_numeric)
+        };
+        let is_name = match separator {
+            _ if next_part.is_empty() || !name.contains(char::is_alphabetic) => false,
+            Separator::Inner => has_words && has_business_term(name),
+            _ if !has_words && (is_code() || !is_distinctive_name(name)) => false,
+            Separator::Comma if is_given_names(next_part) => has_words && has_business_term(name),
+            _ => !is_legal_form(next_part),
+        };
+        is_name.then_some(name)
+    });
+    names.collect()
+}
+
+/// Returns each later part of `text` that may be a name, as in `London, Example Ltd`. One word, or any
+/// text without a business term after a comma, is more likely a place.
+pub(super) fn list_trailing_names(text: &str) -> Vec<&str> {
+    let mut separators = find_separators(text);
+    separators.retain(|&mut (start, end, it)| it != Separator::Inner || &text[start..end] != "-");
+    let ends = separators.iter().skip(1).map(|it| it.0).chain([text.len()]);
+    let names = separators.iter().zip(ends).filter_map(|(&(offset, start, _), end)| {
+        let name = text[start..end].trim();
+        let may_be_place = text[offset..].starts_with([',', ')', ']']);
+        (name.contains(' ')
+            && is_distinctive_name(name)
+            && (!may_be_place || has_business_term(name)))
+        .then_some(name)
+    });
+    names.collect()
+}
+
+/// Whether `text` is known given names or one initial, with any titles.
+fn is_given_names(text: &str) -> bool {
+    let parse_untitled = || {
+        let words =
+            Words::new(text).remove_titles().remove_title_of_single_name().remove_last_title();
+        parse_given_names(&Vec::from_iter(words.iter().map(String::from_utf8_lossy)).join(" "))
+    };
+    is_initial(text.trim_end_matches('.'))
+        || parse_given_names(text).or_else(parse_untitled).is_some()
+}
