@@ -64,6 +64,9 @@ pub struct ReauditVerdict {
     /// Whether the reshared record does not match its authenticator, so that the rule fails without an
     /// evaluation. The member has cheated, or auditors have changed the record.
     pub unauthenticated: bool,
+    /// Whether the payment has the screening keys of an earlier release, so that `sanctions` can differ from
+    /// the verdict of the same payment submitted today.
+    pub earlier_key_encoding: bool,
 }
 
 /// The verdict of one rule under the highest policy version that a transaction was re-audited under.
@@ -77,6 +80,11 @@ pub struct LatestReaudit {
     pub unverified: bool,
     /// Whether the rule fails because the reshared record does not match its authenticator.
     pub unauthenticated: bool,
+    /// Whether the payment has the screening keys of an earlier release, so that `sanctions` can differ from
+    /// the verdict of the same payment submitted today.
+    #[serde(default)]
+    #[schema(required)]
+    pub earlier_key_encoding: bool,
 }
 
 /// The latest re-audit verdicts of a transaction. A rule without one is absent.

@@ -9,6 +9,8 @@ use std::ops::Range;
 use curlew_api::{ListingFilter, MAX_PAGE_LENGTH};
 use curlew_rules::MemberId;
 
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
+
 use crate::index::{BatchRecord, Index};
 use crate::listing::read_filtered_page;
 
@@ -78,7 +80,8 @@ pub fn prefetch_listing(index: &Index, position: u64) -> io::Result<()> {
     let end = remote_end.min(end + RANGE_LENGTH);
     while next.max(1) < end {
         let filter = ListingFilter { last_position: Some(end - 1), ..ListingFilter::default() };
-        let page = read_filtered_page(index, next, MAX_PAGE_LENGTH, filter)?;
+        let page =
+            read_filtered_page(index, KeyEncodingStart::default(), next, MAX_PAGE_LENGTH, filter)?;
         next = if page.next > next { page.next } else { end };
     }
     Ok(())

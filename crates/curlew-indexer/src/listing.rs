@@ -7,6 +7,7 @@ use curlew_api::{
     ListedTransaction, ListingFilter, MAX_PAGE_LENGTH, Page, PaymentState, Timestamp,
 };
 use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_rules::SettlementDate;
 use curlew_segments::Commitments;
 
@@ -20,14 +21,16 @@ const MAX_PAGE_CHUNK_COUNT: usize = 16;
 /// Transactions that are at most this far apart share one scan of the re-audit verdicts.
 const MAX_SCAN_GAP: u64 = 256;
 
-/// Returns at most `limit` payments from position `from`, up to the first undecided position.
+/// Returns at most `limit` payments from position `from`, up to the first undecided position, in a
+/// network that has had one key encoding.
 pub fn read_page(index: &Index, from: u64, limit: usize) -> io::Result<Page> {
-    read_filtered_page(index, from, limit, ListingFilter::default())
+    read_filtered_page(index, KeyEncodingStart::default(), from, limit, ListingFilter::default())
 }
 
 /// Like [`read_page`], with only the payments that `filter` selects.
 pub fn read_filtered_page(
     index: &Index,
+    encoding_start: KeyEncodingStart,
     from: u64,
     limit: usize,
     filter: ListingFilter,
@@ -39,7 +42,7 @@ pub fn read_filtered_page(
     let positions = select_positions(index, from, filter)?;
     let mut page =
         read_candidates(index, positions, candidate_limit, filter, flagged.unwrap_or(0..0))?;
-    index.add_latest_reaudits(&statuses, &mut page.transactions)?;
+    index.add_latest_reaudits(&statuses, encoding_start, &mut page.transactions)?;
     page.transactions.retain(|listed| filter.matches(listed));
     page.next = page.transactions.get(limit).map_or(page.next, |omitted| omitted.position);
     page.transactions.truncate(limit);
@@ -48,7 +51,11 @@ pub fn read_filtered_page(
 }
 
 /// Returns the accepted payments among `positions`, in their order. It downloads no date or currency.
-pub fn read_transactions(index: &Index, positions: &[u64]) -> io::Result<Vec<ListedTransaction>> {
+pub fn read_transactions(
+    index: &Index,
+    encoding_start: KeyEncodingStart,
+    positions: &[u64],
+) -> io::Result<Vec<ListedTransaction>> {
     let (mut transactions, mut batch) = (Vec::new(), None::<BatchRecord>);
     for &position in positions {
         if batch.as_ref().is_none_or(|batch| !batch.positions().contains(&position)) {
@@ -56,19 +63,20 @@ pub fn read_transactions(index: &Index, positions: &[u64]) -> io::Result<Vec<Lis
         }
         transactions.extend(batch.as_ref().and_then(|batch| describe_payment(batch, position)));
     }
-    add_reaudits(index, transactions)
+    add_reaudits(index, encoding_start, transactions)
 }
 
 /// Returns `transactions`, which may be far apart and in any order, with their re-audit verdicts.
 pub fn add_reaudits(
     index: &Index,
+    encoding_start: KeyEncodingStart,
     mut transactions: Vec<ListedTransaction>,
 ) -> io::Result<Vec<ListedTransaction>> {
     let statuses = index.list_reaudits()?;
     (transactions.chunk_by_mut(|left, right| {
         (left.position + 1..=left.position + MAX_SCAN_GAP).contains(&right.position)
     }))
-    .try_for_each(|run| index.add_latest_reaudits(&statuses, run))?;
+    .try_for_each(|run| index.add_latest_reaudits(&statuses, encoding_start, run))?;
     Ok(transactions)
 }
 

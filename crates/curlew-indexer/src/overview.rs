@@ -7,6 +7,7 @@ use curlew_api::{
     ReauditRule, Transaction,
 };
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId, maintenance};
 use curlew_rules::SettlementDate;
@@ -93,9 +94,20 @@ pub fn read_violations(
         reaudit_failures.push(ReauditFailures {
             rule,
             failure_count: tally.failure_count,
-            transactions: describe_all(read_transactions(index, &positions)?),
+            transactions: describe_all(read_transactions(
+                index,
+                KeyEncodingStart::from_network(network),
+                &positions,
+            )?),
             is_truncated: tally.is_truncated,
         });
     }
-    Ok((describe_all(add_reaudits(index, violations.collect())?), reaudit_failures))
+    Ok((
+        describe_all(add_reaudits(
+            index,
+            KeyEncodingStart::from_network(network),
+            violations.collect(),
+        )?),
+        reaudit_failures,
+    ))
 }

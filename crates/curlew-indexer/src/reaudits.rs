@@ -8,7 +8,8 @@ use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::reaudit::{
-    ReauditStatus, Recording, Rule, RuleResult, RuleVersion, SEGMENT_LENGTH, Verdict,
+    KeyEncodingStart, ReauditStatus, Recording, Rule, RuleResult, RuleVersion, SEGMENT_LENGTH,
+    Verdict,
 };
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
@@ -160,6 +161,7 @@ impl Index {
     pub(crate) fn add_latest_reaudits(
         &self,
         statuses: &[ReauditStatus],
+        encoding_start: KeyEncodingStart,
         transactions: &mut [ListedTransaction],
     ) -> io::Result<()> {
         for status in statuses.iter().rev() {
@@ -171,7 +173,7 @@ impl Index {
                     .map(|listed| (listed.position, listed.reaudits.get_mut(rule)))
                     .filter(|(_, latest)| latest.is_none())
                     .collect();
-                self.read_verdicts(rule, policy.version, &mut missing)?;
+                self.read_verdicts(rule, policy.version, encoding_start, &mut missing)?;
             }
         }
         Ok(())
@@ -182,6 +184,7 @@ impl Index {
         &self,
         rule: Rule,
         policy_version: u64,
+        encoding_start: KeyEncodingStart,
         targets: &mut [(u64, &mut Option<LatestReaudit>)],
     ) -> io::Result<()> {
         let Some((&(first, _), &(last, _))) = targets.first().zip(targets.last()) else {
@@ -195,6 +198,7 @@ impl Index {
                         verdict: result.passes.into(),
                         unverified: result.is_unverified,
                         unauthenticated: result.is_unauthenticated,
+                        earlier_key_encoding: encoding_start.is_marked(rule, result.position),
                     });
                 }
             }

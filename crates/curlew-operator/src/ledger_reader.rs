@@ -29,6 +29,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::LostTransaction;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{Floor, MAX_SEGMENT_BLOCK_COUNT};
@@ -143,7 +144,15 @@ impl LedgerReader {
         filter: ListingFilter,
     ) -> anyhow::Result<VerdictPage> {
         let mut page = self
-            .read_prefix(move |index, _| read_filtered_page(index, from, limit, filter))
+            .read_prefix(move |index, network| {
+                read_filtered_page(
+                    index,
+                    KeyEncodingStart::from_network(network),
+                    from,
+                    limit,
+                    filter,
+                )
+            })
             .await?;
         if let Err(error) = self.session.check_recency() {
             page = page.into_incomplete(from, filter).ok_or(error)?;
@@ -169,7 +178,10 @@ impl LedgerReader {
         &mut self,
         positions: Vec<u64>,
     ) -> anyhow::Result<Vec<ListedTransaction>> {
-        self.read_prefix(move |index, _| read_transactions(index, &positions)).await
+        self.read_prefix(move |index, network| {
+            read_transactions(index, KeyEncodingStart::from_network(network), &positions)
+        })
+        .await
     }
 
     /// Returns the verified certificate of the payment at `position`, or `None` while its verdict

@@ -5,12 +5,22 @@ use curlew_client::api::{LatestReaudit, LatestReaudits};
 use crate::output::Format;
 
 fn format_marks(latest: Option<LatestReaudit>) -> Option<&'static str> {
-    match latest.map(|it| (it.unverified, it.unauthenticated))? {
-        (false, false) => None,
-        (true, false) => Some("unverified"),
-        (false, true) => Some("unauthenticated"),
-        (true, true) => Some("unverified unauthenticated"),
-    }
+    // Indexed by one bit for each mark.
+    const MARKS: [&str; 8] = [
+        "",
+        "unverified",
+        "unauthenticated",
+        "unverified unauthenticated",
+        "earlier_key_encoding",
+        "unverified earlier_key_encoding",
+        "unauthenticated earlier_key_encoding",
+        "unverified unauthenticated earlier_key_encoding",
+    ];
+    let LatestReaudit { unverified, unauthenticated, earlier_key_encoding, .. } = latest?;
+    let index = usize::from(unverified)
+        | usize::from(unauthenticated) << 1
+        | usize::from(earlier_key_encoding) << 2;
+    (index > 0).then_some(MARKS[index])
 }
 
 /// Returns the marks of the limit's and the sanctions' re-audit of `position`. Only JSON has their columns, so

@@ -462,23 +462,25 @@ fn exemption_of_the_first_8_letters_clears_a_stored_identifier() {
     assert!(is_stored_identifier_cleared("XEVLFRPPKST", "XEVLFRPPKST\nXEVLFRPP"));
 }
 
-/// The stored payment has the only key of `Ali Hasan`, whom the exemption must not clear.
+/// The stored payment has the only key of `Ali Hasan`, whom the exemption must not clear. Its re-audit is
+/// therefore marked `earlier_key_encoding`.
 #[test]
-#[should_panic(expected = "the stored payment has a listed key")]
-fn known_issue_exemption_of_11_letters_clears_a_stored_identifier() {
-    let is_cleared = is_stored_identifier_cleared("ALI HASANOVA", "ALI HASANOVA");
-    assert!(is_cleared, "the stored payment has a listed key");
+fn exemption_of_11_letters_clears_a_new_payment_and_no_stored_identifier() {
+    let mut list = read_list("ALI HASANOVA").unwrap();
+    list.remove_keys(&read_exemptions(write_file("ALI HASANOVA")).unwrap());
+    assert_matches(&list, "", "ALI HASANOVA");
+    assert!(!is_stored_identifier_cleared("ALI HASANOVA", "ALI HASANOVA"));
 }
 
-/// Release 0.2.0 stored only the hash of the text with its punctuation.
+/// Release 0.2.0 stored only the hash of the text with its punctuation, so the re-audit is marked
+/// `earlier_key_encoding`.
 #[test]
-#[should_panic(expected = "the stored payment has no listed key")]
-fn known_issue_stored_identifier_matches_without_its_punctuation() {
+fn only_a_new_identifier_matches_without_its_punctuation() {
     let list = read_list("ACCT18").unwrap();
+    assert_matches(&list, "ACCT-18", "");
     let party_keys =
         curlew_rules::PartyKeys::derive("ACCT-18", curlew_rules::PartyKind::Identifier);
-    let is_listed = party_keys.keys().iter().any(|key| list.keys().contains(key));
-    assert!(is_listed, "the stored payment has no listed key");
+    assert!(!party_keys.keys().iter().any(|key| list.keys().contains(key)));
 }
 
 #[test]

@@ -11,6 +11,7 @@ import { getToken } from "./token.js";
  * @property {Verdict} verdict
  * @property {boolean} unverified
  * @property {boolean} unauthenticated
+ * @property {boolean} earlier_key_encoding
  *
  * @typedef {object} Transaction
  * @property {number} position

@@ -28,6 +28,7 @@ export function createRuleVerdicts({ verdicts, reaudits }, rule) {
   const facts = [` in the re-audit under policy version ${reaudit.policy_version}`];
   if (reaudit.unverified) facts.push("on shares that were repaired without a check");
   if (reaudit.unauthenticated) facts.push("because the shares do not match their authenticator");
+  if (reaudit.earlier_key_encoding) facts.push("on the screening keys of an earlier release");
   return createElement(
     "ul",
     { class: "verdict-list" },

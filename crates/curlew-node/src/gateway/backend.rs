@@ -27,6 +27,7 @@ use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_messages::shards::{Shard, ShardSet};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
@@ -278,8 +279,10 @@ impl GatewayBackend for Backend {
             (states.iter().flatten().filter_map(get_audited_position))
                 .map(|position| ListedTransaction::new(position, MemberId(0), 0, None)),
         );
-        let listed =
-            self.read_history(move |index, _| add_reaudits(index, audited.clone())).await?;
+        let encoding_start = KeyEncodingStart::from_network(&self.driver.get_network());
+        let listed = self
+            .read_history(move |index, _| add_reaudits(index, encoding_start, audited.clone()))
+            .await?;
         let mut reaudits = listed.into_iter().map(|it| it.reaudits);
         let mut join_reaudits = |state| {
             (state, get_audited_position(&state).and_then(|_| reaudits.next()).unwrap_or_default())
@@ -300,8 +303,11 @@ impl GatewayBackend for Backend {
         filter: ListingFilter,
     ) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
+        let encoding_start = KeyEncodingStart::from_network(&self.driver.get_network());
         let page = self
-            .read_payments(from, move |index| read_filtered_page(index, from, limit, filter))
+            .read_payments(from, move |index| {
+                read_filtered_page(index, encoding_start, from, limit, filter)
+            })
             .await?;
         // While the gateway catches up, its index can be ahead of the roster that it has published.
         let member_count = self.driver.get_network().member_count();

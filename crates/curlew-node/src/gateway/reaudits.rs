@@ -13,7 +13,7 @@ use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::PartRequest;
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, Recorded, Recording, Verdict, VoteRequest,
+    KeyEncodingStart, ReauditCertificate, Recorded, Recording, Verdict, VoteRequest,
 };
 use curlew_messages::message::Message;
 use curlew_rules::MemberId;
@@ -50,6 +50,7 @@ pub(super) async fn list_verdicts(
         }
     };
     let network = backend.driver.get_network();
+    let encoding_start = KeyEncodingStart::from_network(&network);
     let describe =
         |Verdict { position, member, passes, is_unverified, is_unauthenticated }| ReauditVerdict {
             position,
@@ -57,6 +58,7 @@ pub(super) async fn list_verdicts(
             verdict: passes.into(),
             unverified: is_unverified,
             unauthenticated: is_unauthenticated,
+            earlier_key_encoding: encoding_start.is_marked(rule, position),
         };
     let selected =
         verdicts.into_iter().filter(|verdict| member.is_none_or(|id| id == verdict.member));

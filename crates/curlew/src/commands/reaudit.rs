@@ -10,7 +10,8 @@ use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::{LedgerSession, wait_for_response};
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
+    KeyEncodingStart, ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult,
+    RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
@@ -23,9 +24,17 @@ use crate::output::{Format, RowWriter, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;
 
-/// Only JSON has the last two columns.
-const COLUMNS: [&str; 7] =
-    ["position", "member", "rule", "policy_version", "verdict", "unverified", "unauthenticated"];
+/// Only JSON has the last three columns.
+const COLUMNS: [&str; 8] = [
+    "position",
+    "member",
+    "rule",
+    "policy_version",
+    "verdict",
+    "unverified",
+    "unauthenticated",
+    "earlier_key_encoding",
+];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a new verdict, `--wait` names the cause.
@@ -287,7 +296,7 @@ async fn request_reaudit(
 }
 
 fn count_columns(format: Format) -> usize {
-    COLUMNS.len() - if format == Format::Json { 0 } else { 2 }
+    COLUMNS.len() - if format == Format::Json { 0 } else { 3 }
 }
 
 fn open_rows(format: Format) -> std::io::Result<RowWriter> {
@@ -330,7 +339,7 @@ async fn print_verdicts(
         {
             let positions = results[0].position..results[results.len() - 1].position + 1;
             let senders = ledger.list_senders(positions).await?;
-            marks.add_results(&results);
+            marks.add_results(ledger.network(), rule_version.rule, &results);
             bar.suspend(|| {
                 write_rows(&mut rows, format, ledger.network(), rule_version, &results, &senders)
             })?;
@@ -382,15 +391,18 @@ struct MarkCounts {
     stored: u64,
     unverified: u64,
     unauthenticated: u64,
+    earlier_key_encoding: u64,
 }
 
 impl MarkCounts {
-    fn add_results(&mut self, results: &[RuleResult]) {
+    fn add_results(&mut self, network: &Network, rule: Rule, results: &[RuleResult]) {
+        let encoding_start = KeyEncodingStart::from_network(network);
         for result in results {
             self.total += 1;
             self.stored += u64::from(result.position >= self.first_stored_position);
             self.unverified += u64::from(result.is_unverified);
             self.unauthenticated += u64::from(result.is_unauthenticated);
+            self.earlier_key_encoding += u64::from(encoding_start.is_marked(rule, result.position));
         }
     }
 
@@ -405,6 +417,12 @@ impl MarkCounts {
                 "warning: {count} records do not match their authenticators, so they fail without an evaluation"
             );
         }
+        if let count @ 1.. = self.earlier_key_encoding {
+            print_notice!(
+                "warning: {count} verdicts are marked earlier_key_encoding: their payments have the screening \
+                 keys of an earlier release, and may get another verdict from `curlew screen`"
+            );
+        }
     }
 }
 
@@ -417,6 +435,7 @@ fn write_rows(
     results: &[RuleResult],
     senders: &[MemberId],
 ) -> anyhow::Result<()> {
+    let encoding_start = KeyEncodingStart::from_network(network);
     for result in results {
         let member = senders[(result.position - results[0].position) as usize];
         let cells = [
@@ -427,6 +446,7 @@ fn write_rows(
             api::Verdict::from(result.passes).into(),
             result.is_unverified.into(),
             result.is_unauthenticated.into(),
+            encoding_start.is_marked(rule, result.position).into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
     }

@@ -273,6 +273,7 @@ mod tests {
             verdict: Verdict::Fail,
             unverified: false,
             unauthenticated: true,
+            earlier_key_encoding: true,
         });
         let mut output = Vec::new();
         let mut rows = RowWriter::new(&mut output, Format::Json, &COLUMNS).unwrap();
@@ -282,7 +283,7 @@ mod tests {
         .unwrap();
         rows.finish().unwrap();
         let [row]: [serde_json::Value; 1] = serde_json::from_slice(&output).unwrap();
-        assert_eq!(row["sanctions_reaudit_marks"], "unauthenticated");
+        assert_eq!(row["sanctions_reaudit_marks"], "unauthenticated earlier_key_encoding");
         assert!(row["counterparty_limit_reaudit_marks"].is_null());
     }
 

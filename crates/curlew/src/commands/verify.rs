@@ -23,7 +23,7 @@ use crate::bulk::{Documents, read_documents};
 use crate::output::{Cell, Format, RowWriter, print_object};
 
 /// The fields of a row. Each kind of certificate has some of the claims among them.
-const COLUMNS: [&str; 19] = [
+const COLUMNS: [&str; 20] = [
     "index",
     "valid",
     "position",
@@ -43,6 +43,7 @@ const COLUMNS: [&str; 19] = [
     "unverified",
     "unauthenticated",
     "written_off",
+    "earlier_key_encoding",
 ];
 
 #[derive(Args)]

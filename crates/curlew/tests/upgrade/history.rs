@@ -187,6 +187,7 @@ pub fn check_reaudit(cluster: &TestCluster, listed_rows: &[usize], read_answer: 
             let expected = if listed_rows.contains(&number) { "fail" } else { "pass" };
             let actual = json!([row["verdict"], row["unverified"], row["unauthenticated"]]);
             assert_eq!(actual, json!([expected, false, false]), "{payment}");
+            assert_eq!(row["earlier_key_encoding"], true, "{payment}");
         }
     }
 }

@@ -9,6 +9,7 @@ mod former_ids;
 mod harness;
 mod history;
 mod interruptions;
+mod key_encodings;
 mod lost_payments;
 mod members;
 mod release_0_2;

@@ -277,6 +277,7 @@ impl GatewayBackend for TestBackend {
             verdict: Verdict::Fail,
             unverified: false,
             unauthenticated: false,
+            earlier_key_encoding: false,
         };
         Ok((rule == ReauditRule::Sanctions).then_some(ReauditPage {
             verdicts: vec![verdict],

@@ -8,7 +8,10 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{ReauditPost, Recorded, Recording, Rule, SignedSummary, SignedVerdicts, Verdict};
+use super::{
+    KeyEncodingStart, ReauditPost, Recorded, Recording, Rule, SignedSummary, SignedVerdicts,
+    Verdict,
+};
 use crate::block::{CertifiedEvent, Event};
 use crate::certificate::{
     CERTIFICATE_VERSION, CertificateError, FinalVerdict, verify_claims, verify_roster,
@@ -39,6 +42,9 @@ pub struct ReauditClaims {
     pub unverified: bool,
     /// [`super::Verdict::is_unauthenticated`].
     pub unauthenticated: bool,
+    /// [`KeyEncodingStart::is_marked`]. Only the certificates that earlier releases wrote lack it.
+    #[serde(default)]
+    pub earlier_key_encoding: Option<bool>,
     /// What the signers vouch for.
     #[serde(default)]
     pub scope: ReauditScope,
@@ -193,11 +199,17 @@ impl ReauditCertificate {
     }
 
     /// Checks ledger finality and the auditors' signatures, and that together they prove exactly
-    /// [`Self::claims`].
-    pub fn verify(&self, genesis: &Genesis) -> Result<&ReauditClaims, CertificateError> {
-        verify_claims(self.version, &self.claims, genesis, |network| {
-            self.proof.derive_claims(network, self.claims.position)
-        })
+    /// [`Self::claims`]. Returns those, with the mark that an earlier release omitted.
+    pub fn verify(&self, genesis: &Genesis) -> Result<ReauditClaims, CertificateError> {
+        let mut earlier_key_encoding = None;
+        let claims = verify_claims(self.version, &self.claims, genesis, |network| {
+            let mut proven = self.proof.derive_claims(network, self.claims.position)?;
+            earlier_key_encoding = proven.earlier_key_encoding;
+            proven.earlier_key_encoding =
+                self.claims.earlier_key_encoding.and(earlier_key_encoding);
+            Ok(proven)
+        })?;
+        Ok(ReauditClaims { earlier_key_encoding, ..claims.clone() })
     }
 }
 
@@ -225,6 +237,9 @@ impl ReauditProof {
             verdict: verdict.passes.into(),
             unverified: verdict.is_unverified,
             unauthenticated: verdict.is_unauthenticated,
+            earlier_key_encoding: Some(
+                KeyEncodingStart::from_network(network).is_marked(rule_version.rule, position),
+            ),
             scope: ReauditScope::ChangesSinceFirstVerdict,
             signers: signers.into_iter().map(|id| network.get_name(NodeId::Auditor(id))).collect(),
         })

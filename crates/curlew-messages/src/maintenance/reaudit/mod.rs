@@ -1,6 +1,7 @@
 //! The messages, votes and certificates of re-audits.
 
 mod certificate;
+mod key_encoding;
 mod message;
 mod ranges;
 mod recording;
@@ -12,6 +13,7 @@ pub use curlew_rules::ReauditRule as Rule;
 pub use self::certificate::{
     ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,
 };
+pub use self::key_encoding::KeyEncodingStart;
 pub use self::message::{
     Baseline, Claim, Endorsement, JobOptions, Plan, ReauditEvent, ReauditPost, ReauditStatus,
     Recorded, Request, RuleVersion, Start, SummaryPlan,
