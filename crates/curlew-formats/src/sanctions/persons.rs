@@ -6,10 +6,14 @@
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use curlew_rules::{is_incomplete_name, is_initial, is_institution, is_patronymic};
+use curlew_rules::{
+    has_business_term, is_incomplete_name, is_initial, is_institution, is_patronymic,
+};
 use regex::Regex;
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
 
-use crate::identifier::{Scheme, classify_identifier, compact_identifier};
+use crate::identifier::{Scheme, classify_identifier};
 
 /// Family names that have the syntax of a BIC.
 static FAMILY_NAMES: LazyLock<HashSet<&'static str>> =
@@ -73,24 +77,32 @@ fn resembles_bic(code: &str) -> bool {
         || code[6..7] == code[7..8]
 }
 
-/// Whether `value`, a part of `line`, has the syntax of a BIC and is more likely a name, such as `Sberbank`
+/// Whether `value`, a part of `line`, may have the syntax of a BIC and is more likely a name, such as `Sberbank`
 /// or `ALI HASAN`. Other names may contain it.
 pub(super) fn is_name_with_bic_syntax(value: &str, line: &str) -> bool {
-    let code = compact_identifier(&value.replace(|it: char| it.is_ascii_punctuation(), ""));
-    if classify_identifier(&code) != Some(Scheme::Bic) || has_bic_label(line) {
+    let letters = value.nfkd().filter(|character| character.is_alphanumeric());
+    let code = String::from_iter(letters).to_uppercase();
+    if has_bic_label(line) || code.contains(char::is_numeric) || code.ends_with("XXX") {
         return false;
+    }
+    if classify_identifier(&code) != Some(Scheme::Bic) {
+        // `ß` and `ø` are normalized to ASCII too.
+        return !code.is_ascii();
     }
     let groups = value.split(|character: char| !character.is_alphanumeric());
     let mut offsets = groups.scan(0, |offset, group| {
-        *offset += group.len();
+        *offset += group.chars().count();
         Some(*offset)
     });
     let is_capitalized = value.contains(char::is_uppercase) && value.contains(char::is_lowercase);
     let is_split_at_branch = offsets.clone().any(|offset| offset == 8);
-    offsets.any(|offset| ![0, 4, 6, 8, 11].contains(&offset))
-        || FAMILY_NAMES.contains(&*code)
+    is_capitalized
+        || offsets.any(|offset| ![0, 4, 6, 8, 11].contains(&offset))
+        || FAMILY_NAMES.contains(&code[..8])
+        || (value.contains(' ') && has_business_term(value) && !resembles_bic(&code))
+        || value.nfd().any(is_combining_mark)
         || code.ends_with("BANK")
-        || (!resembles_bic(&code) && (is_capitalized || !is_split_at_branch))
+        || !(resembles_bic(&code) || is_split_at_branch)
 }
 
 fn has_bic_label(line: &str) -> bool {

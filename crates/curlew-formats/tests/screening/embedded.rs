@@ -124,13 +124,13 @@ fn reaudit_finds_an_identifier_that_is_listed_later() {
 #[test]
 fn ordinary_name_takes_no_further_key_and_matches_no_name_within_it() {
     let list =
-        read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER")
+        read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER\nGröttner\nPhillips Inc")
             .unwrap();
     assert_matches(
         &list,
         "Sberbank|Anderson|Kalashnikov",
         "Sberbank Europe AG|John Anderson|SANDERSON TRADING|Khalihasanov|MARIA KALASHNIKOVA|\
-         IVO MARTINEZ|MEMBER012|SUPPLIER 0012",
+         IVO MARTINEZ|MEMBER012|Eva Gröttner|Chevron Phillips|SUPPLIER 0012",
     );
     let [payment, ..] = build_payments("INTERNATIONAL TELECOMMUNICATIONS HOLDINGS LIMITED, LONDON");
     assert!(!payment.screening_keys.candidates().is_empty());

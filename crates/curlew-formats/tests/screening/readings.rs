@@ -49,7 +49,7 @@ fn listed_name_matches_before_a_place_or_remark() {
         ("Individual", "PLOVER", "<firstName>Ivo Karl</firstName>"),
     ];
     let remarks = ", London|,London|, 1 Quay Street, London| - London branch| – in liquidation|/London|\
-        \u{20}/ UK| (London)| (London), UK|; London|: blocked|, Sofia|, Jebel Ali";
+        \u{20}/ UK| (London)| (London), UK|; London|: blocked|, Sofia|, Jebel Ali|, Trinidad and Tobago";
     for list in [
         read_ofac_entries(&names),
         read_list("Havin Bank Limited\nExampleflot JSC\nIvo Karl Plover").unwrap(),
@@ -83,7 +83,7 @@ fn part_of_an_ordinary_name_matches_nobody() {
         "",
         "Bosch, Juan|BOSCH/JUAN MR|Bosch, Dr. Juan Carlos|Bosch, J.|Bosch-Meier, Anna|Avocet, Inc.|\
          Avocet (UK) Inc|Ivo Plover-Snipe|Ivo Plover, Maria|Beta Ltd, Santa Cruz|Beta Ltd - Victoria|\
-         Victoria (Vicky) Snipe|PAYER/123456",
+         Victoria (Vicky) Snipe|PAYER/123456|Bosch, Snipe and Stilt",
     );
 }
 

@@ -58,6 +58,7 @@ pub fn list_leading_names(text: &str) -> Vec<&str> {
             _ if next_part.is_empty() || !name.contains(char::is_alphabetic) => false,
             Separator::Inner => has_words && has_business_term(name),
             _ if !has_words && (is_code() || !is_distinctive_name(name)) => false,
+            Separator::Comma if !has_words && is_pair_of_partners(next_part) => false,
             Separator::Comma if is_given_names(next_part) => has_words && has_business_term(name),
             _ => !is_legal_form(next_part),
         };
@@ -81,6 +82,16 @@ pub(super) fn list_trailing_names(text: &str) -> Vec<&str> {
         .then_some(name)
     });
     names.collect()
+}
+
+/// Whether `text` is like the end of `Doe, Roe and Poe`, and not one of the countries of that form.
+fn is_pair_of_partners(text: &str) -> bool {
+    let mut words = text.split_whitespace();
+    let is_any = |word: Option<&str>, terms: &[&str]| {
+        terms.iter().any(|term| word.is_some_and(|it| it.eq_ignore_ascii_case(term)))
+    };
+    !is_any(words.next(), &["Antigua", "Bosnia", "Trinidad", "Turks"])
+        && is_any(words.next(), &["and", "&"])
 }
 
 /// Whether `text` is known given names or one initial, with any titles.

@@ -20,11 +20,11 @@ fn only_the_sanctions_reaudit_of_an_earlier_payment_is_marked() {
     // The command returns after the activation, so the payment is not an earlier one.
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
     let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
-    let row = format!("new,m01,m02,XIMPDEFF,REFXEVLFRPP17,1.00,EUR,{OPEN_DATE}");
+    let row = format!("new,m01,m02,XIMPDEFF,REFXNEWFRPP17,1.00,EUR,{OPEN_DATE}");
     cluster.write_file("new.csv", format!("{header}\n{row}\n"));
     let new = cluster.run_command("submit new.csv --wait").expect_rows().remove(0);
     assert_eq!(new["sanctions"], "pass");
-    cluster.write_file("list.txt", "XEVLFRPP\n");
+    cluster.write_file("list.txt", "XNEWFRPP\n");
     let lists = "--sanctions fixture/inputs/sanctions-3.txt --sanctions list.txt";
     cluster.run_command(&format!("policy set {lists}")).expect_success();
     let is_earlier = |row: &Value| row["position"] != new["position"];
