@@ -63,9 +63,7 @@ pub(crate) fn check_reaudits(facts: &Facts<'_>, payments: &AcceptedPayments, rep
 /// An ill-formed payment fails both rules, and one in a currency without limits fails the limit.
 fn evaluate_rule(rule: Rule, policy: &Policy, payment: Option<&Payment>) -> bool {
     payment.is_some_and(|payment| match rule {
-        Rule::Sanctions => {
-            !policy.get_screening_keys(payment).iter().any(|&key| policy.is_listed(key))
-        }
+        Rule::Sanctions => !policy.has_listed_party(payment),
         Rule::CounterpartyLimit => {
             policy.get_payment_limit(payment).is_ok_and(|limit| payment.amount <= limit)
         }

@@ -5,7 +5,6 @@ mod difference;
 mod eligibility;
 mod exemptions;
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -279,9 +278,9 @@ impl Policy {
         table.chunks(self.member_count).nth(usize::from(member.0))
     }
 
-    /// Returns the keys that every transaction of `payment` carries. Under encoding version 1, earlier
+    /// Returns the required keys of `payment`, which determine its size class. Under encoding version 1, earlier
     /// releases had only the exact keys, on which their commitments and advices depend.
-    fn get_required_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
+    pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
         match self.encoding_version {
             1 if payment.screening_keys.is_earlier_encoding() => {
                 payment.screening_keys.exact_keys()
@@ -290,22 +289,30 @@ impl Policy {
         }
     }
 
-    /// Returns the keys that a transaction of `payment` must carry under this policy: the required keys,
-    /// and the first listed [candidate](crate::PaymentKeys::candidates), which decides the verdict.
-    pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> Cow<'a, [ScreeningKey]> {
-        let keys = self.get_required_keys(payment);
-        match payment.screening_keys.candidates().iter().find(|&&key| self.is_listed(key)) {
-            Some(&candidate) => [keys, &[candidate]].concat().into(),
-            None => keys.into(),
-        }
+    /// Whether a key of `payment` or one of its [candidates](crate::PaymentKeys::candidates) is listed.
+    pub fn has_listed_party(&self, payment: &Payment) -> bool {
+        let mut keys =
+            self.get_screening_keys(payment).iter().chain(payment.screening_keys.candidates());
+        keys.any(|&key| self.is_listed(key))
     }
 
-    /// Returns the `key_count` keys of a transaction of `payment`: [`Self::get_screening_keys`], then the
-    /// other candidates that fit, so that a re-audit finds them, and then padding.
+    /// Returns the `key_count` keys of a transaction of `payment`: [`Self::get_screening_keys`], its first
+    /// listed candidate, the other candidates that fit, so that a re-audit finds them, and then padding.
+    ///
+    /// The size class must not depend on the list, so in a full class a candidate that decides the
+    /// verdict replaces the last key.
     pub fn pad_screening_keys(&self, payment: &Payment, key_count: usize) -> KeyArray {
         let mut keys =
             KeyArray::from_iter(self.get_screening_keys(payment).iter().copied().take(key_count));
-        for &candidate in payment.screening_keys.candidates() {
+        let candidates = payment.screening_keys.candidates();
+        let listed_candidate = candidates.iter().find(|&&key| self.is_listed(key));
+        if listed_candidate.is_some()
+            && keys.len() == key_count
+            && !keys.iter().any(|&key| self.is_listed(key))
+        {
+            keys.pop();
+        }
+        for &candidate in listed_candidate.into_iter().chain(candidates) {
             // The proof cannot represent two keys with one fingerprint.
             if keys.len() < key_count
                 && keys.iter().all(|key| key.fingerprint != candidate.fingerprint)
@@ -332,9 +339,7 @@ impl Policy {
         let size_class = match SizeClass::find_smallest(key_count) {
             // Commitments bind the class, and version 1 had none between 6 and 12 keys.
             Some(SizeClass::Eight) if self.encoding_version == 1 => SizeClass::Twelve,
-            size_class => {
-                size_class.ok_or(PaymentError::new("other_names", PaymentFault::TooManyParties))?
-            }
+            size_class => size_class.expect("the largest size class holds every payment"),
         };
         let Payment { kind, currency, settlement_date, .. } = *payment;
         Ok(PublicTerms { kind, currency, settlement_date, size_class })
@@ -348,7 +353,7 @@ impl Policy {
         }
         Ok(Outcome::WellFormed {
             counterparty_limit: payment.amount <= limit,
-            sanctions: !self.get_screening_keys(payment).iter().any(|&key| self.is_listed(key)),
+            sanctions: !self.has_listed_party(payment),
         })
     }
 
@@ -359,7 +364,7 @@ impl Policy {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));
             }
         }
-        let keys = || self.get_required_keys(payment).iter().chain([&ScreeningKey::PADDING]);
+        let keys = || self.get_screening_keys(payment).iter().chain([&ScreeningKey::PADDING]);
         if keys().any(|a| keys().any(|b| a.fingerprint == b.fingerprint && a != b)) {
             return Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision));
         }

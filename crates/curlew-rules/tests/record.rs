@@ -220,7 +220,7 @@ fn variant_keys_change_neither_the_content_nor_a_stored_version_1_transaction() 
     assert_eq!(payment.to_canonical_bytes(), exact_payment.to_canonical_bytes());
     let version_1 = Policy::decode(&[&[1, 3, 0, 2][..], &[0; 4 + 2 * 4096]].concat()).unwrap();
     for stored in payment.iter_derivations(KeyEncoding::V2).skip(1) {
-        assert_eq!(*version_1.get_screening_keys(&stored), expected);
+        assert_eq!(version_1.get_screening_keys(&stored), expected);
     }
     assert_eq!(*version_1.get_screening_keys(&payment), payment.screening_keys[..]);
     let keys = version_1.replace_exemptions([]).unwrap().get_screening_keys(&payment);

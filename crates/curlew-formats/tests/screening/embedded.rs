@@ -122,6 +122,22 @@ fn reaudit_finds_an_identifier_that_is_listed_later() {
 }
 
 #[test]
+fn reaudit_finds_a_name_before_a_comma_only_if_its_class_has_room() {
+    let empty_policy = build_policy(&read_list("# Nobody").unwrap());
+    let policy = build_policy(&read_list("Havin Bank Limited").unwrap());
+    for payment in build_payments("Havin Bank Limited, International Financial Centre, London") {
+        let required_count = payment.screening_keys.len();
+        let results = [required_count, required_count + 2].map(|key_count| {
+            empty_policy
+                .pad_screening_keys(&payment, key_count)
+                .iter()
+                .any(|&key| policy.is_listed(key))
+        });
+        assert_eq!(results, [false, true]);
+    }
+}
+
+#[test]
 fn ordinary_name_takes_no_further_key_and_matches_no_name_within_it() {
     let list =
         read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER\nGröttner\nPhillips Inc")
@@ -161,9 +177,12 @@ proptest! {
         let policy = build_policy(&read_list(identifier).unwrap());
         let text = format!("{prefix}{identifier}{suffix}");
         for payment in build_payments(&if is_lowercase { text.to_lowercase() } else { text }) {
-            let keys = policy.get_screening_keys(&payment);
-            prop_assert!(keys.iter().any(|&key| policy.is_listed(key)));
-            prop_assert!(policy.pad_screening_keys(&payment, 12).starts_with(&keys));
+            prop_assert!(policy.has_listed_party(&payment));
+            // The required keys fill the first class.
+            for key_count in [payment.screening_keys.len(), 12] {
+                let keys = policy.pad_screening_keys(&payment, key_count);
+                prop_assert!(keys.iter().any(|&key| policy.is_listed(key)));
+            }
         }
     }
 }

@@ -20,6 +20,7 @@ use curlew_indexer::listing::add_reaudits;
 use curlew_messages::Network;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
+use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{MemberId, Outcome, Payment};
 use serde::Deserialize;
@@ -139,6 +140,7 @@ async fn read_reaudits(
     positions: Vec<u64>,
     query_id: u64,
 ) -> BTreeMap<u64, LatestReaudits> {
+    let encoding_start = KeyEncodingStart::from_network(&backend.driver.get_network());
     if positions.is_empty() {
         return BTreeMap::new();
     }
@@ -147,7 +149,8 @@ async fn read_reaudits(
         let incomplete = !(is_recent && index.has_all_reaudit_recordings()?);
         // Only the positions select re-audit verdicts.
         let create_entry = |position| ListedTransaction::new(position, MemberId(0), 0, None);
-        let listed = add_reaudits(index, positions.into_iter().map(create_entry).collect())?;
+        let listed =
+            add_reaudits(index, encoding_start, positions.into_iter().map(create_entry).collect())?;
         let mark =
             |it: ListedTransaction| (it.position, LatestReaudits { incomplete, ..it.reaudits });
         Ok(listed.into_iter().map(mark).collect())

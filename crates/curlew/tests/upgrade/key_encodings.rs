@@ -3,7 +3,7 @@
 use curlew_client::api::{ReauditQuery, ReauditRule};
 use serde_json::{Value, json};
 
-use crate::fixture::{OPEN_DATE, extract_cluster_from};
+use crate::fixture::extract_cluster_from;
 use crate::harness::{Execution, TestCluster};
 
 const DIRECTORY: &str = "fixture/../0.2.0";
@@ -20,10 +20,11 @@ fn only_the_sanctions_reaudit_of_an_earlier_payment_is_marked() {
     // The command returns after the activation, so the payment is not an earlier one.
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
     let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
-    let row = format!("new,m01,m02,XIMPDEFF,REFXNEWFRPP17,1.00,EUR,{OPEN_DATE}");
+    let date = curlew_devnet::workload::get_current_date().unwrap();
+    let row = format!("new,m01,m02,XIMPDEFF,REFXNEWFRPP17,1.00,EUR,{date}");
     cluster.write_file("new.csv", format!("{header}\n{row}\n"));
     let new = cluster.run_command("submit new.csv --wait").expect_rows().remove(0);
-    assert_eq!(new["sanctions"], "pass");
+    assert_eq!(new["sanctions"], "pass", "{new}");
     cluster.write_file("list.txt", "XNEWFRPP\n");
     let lists = "--sanctions fixture/inputs/sanctions-3.txt --sanctions list.txt";
     cluster.run_command(&format!("policy set {lists}")).expect_success();
