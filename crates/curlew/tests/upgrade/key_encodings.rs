@@ -18,7 +18,11 @@ fn only_the_sanctions_reaudit_of_an_earlier_payment_is_marked() {
     let (cluster, _) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "busy");
     cluster.run_command("cluster up").expect_success();
     // The command returns after the activation, so the payment is not an earlier one.
-    cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
+    cluster
+        .run_command(
+            "policy set --sanctions fixture/inputs/sanctions-3.txt --minimum-size-class 12",
+        )
+        .expect_success();
     let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
     let date = curlew_devnet::workload::get_current_date().unwrap();
     let row = format!("new,m01,m02,XIMPDEFF,REFXNEWFRPP17,1.00,EUR,{date}");
