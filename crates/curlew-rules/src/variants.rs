@@ -112,7 +112,11 @@ pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
     let code = identifiers::extract_code(&text.to_uppercase())
         .unwrap_or_else(|| NormalizedText::new(&text).remove_punctuation());
     let institution = code.as_identifier();
-    (code.is_bic() && institution.iter().all(u8::is_ascii_alphabetic))
+    // A name of 12 letters has the syntax of a terminal's address.
+    let is_listed = || {
+        expand_listed_identifier(identifier).contains(&ScreeningKey::from_normalized(institution))
+    };
+    (code.is_bic() && institution.iter().all(u8::is_ascii_alphabetic) && is_listed())
         .then(|| ScreeningKey::for_embedded_bic(institution))
 }
 

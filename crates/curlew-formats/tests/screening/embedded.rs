@@ -140,13 +140,13 @@ fn reaudit_finds_a_name_before_a_comma_only_if_its_class_has_room() {
 #[test]
 fn ordinary_name_takes_no_further_key_and_matches_no_name_within_it() {
     let list =
-        read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER\nGröttner\nPhillips Inc")
+        read_list("Sberbank\nANDERSON\nALI HASAN\nKALASHNIKOV\nMartinez\nMEMBER01\nSUPPLIER\nGröttner\nPhillips Inc\nKlingelhofer")
             .unwrap();
     assert_matches(
         &list,
         "Sberbank|Anderson|Kalashnikov",
         "Sberbank Europe AG|John Anderson|SANDERSON TRADING|Khalihasanov|MARIA KALASHNIKOVA|\
-         IVO MARTINEZ|MEMBER012|Eva Gröttner|Chevron Phillips|SUPPLIER 0012",
+         IVO MARTINEZ|MEMBER012|Eva Gröttner|Chevron Phillips|Eva Klingelhofer|SUPPLIER 0012",
     );
     let [payment, ..] = build_payments("INTERNATIONAL TELECOMMUNICATIONS HOLDINGS LIMITED, LONDON");
     assert!(!payment.screening_keys.candidates().is_empty());

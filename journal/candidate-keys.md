@@ -1,0 +1,60 @@
+# Identifiers and names within a value
+
+**Problem.** `XEVLFRPP-KST`, `DE89…3000EUR`, `ETH 0x…` and `Havin Bank Limited, London` passed although they were listed. Each earlier fix
+had added one spelling. An IBAN, an LEI and most wallets can be found at any offset by their check digits. A BIC has none, and about a third
+of all windows of 8 letters have its syntax. Real pacs.008 transactions already take up to 11 of a member's 12 keys.
+
+| option | result |
+| --- | --- |
+| refuse a value that may contain a BIC | refuses `International` and most company names |
+| a key for every window | 14 more keys for one payment with two ordinary company names |
+| a model of letter sequences that selects windows | not built: `ALFARUMM` reads like a word, so it would guess, and misses pass |
+| **candidates** | chosen |
+
+**Design.** The gateway has the policy, so it tests every possible reading against the list and carries one that is listed. The others, by
+rank, replace padding, which a fixed size class pays for anyway. The first verdict is complete at no cost in keys, and the selection is a
+function of what an advice's receiver has. The keys of 0.3.0 stay a prefix, so no second derivation is kept. No timer or state came or went.
+
+A first version counted a listed candidate toward the size class. The review objected that a full payment was then refused and not failed, so
+the candidate now replaces the last key. **A re-audit sees only what fitted**, and cannot be marked for that without revealing parties.
+
+**Wrong guesses.** The existing any-branch key seemed to fit a BIC within text, but a plain list gives it to `Sberbank` and `Anderson` too, so
+there is a new domain. A first measurement then showed that `Gröttner`, `Phillips Inc` and `Klingelhöfer` still got that key, and that
+`Smith, Greene and Anderson` matched `Smith PLC`. The first scanner made derivation 15% slower.
+
+**Time** of `PaymentRecord::validate`, in the dev profile on a loaded machine: the best of 60 batches, 2 alternating runs. A short path for
+plain codes, hashed term tables and reuse between the derivations were measured only together.
+
+| payment | keys | candidates | 0.3.0, µs | now, µs |
+| --- | --- | --- | --- | --- |
+| `bench`, 2 keys | 2 | 0 | 6.8 | 2.8 |
+| `bench`, 12 keys | 12 | 1 | 44 | 23 |
+| 2 IBANs, 2 BICs and 2 long company names | 8 | 14 | 45 | 34 |
+| 8 sample pacs.008 transactions | 7 to 11, as before | 0 to 3 | 21 to 54 | 15 to 38 |
+| an Ethereum and a Base58 address | 2 | 0 | 9.3 | 11.9 |
+
+For 144,970 generated payments, the earlier derivations and both forms of the content equal those of the 0.3.0 crate.
+
+## Readings of a plain list
+
+A line without a legal form is now also a person with the family name first, without a numeral, with capitals as initials, and with a short
+business term as a name. The name tables could not be deleted: without them `Bosch, Juan Carlos` lists every Bosch. A typed CSV has one reading.
+
+Matches of Faker's names in 10 locales (16,000 to 20,000 of each of 7 kinds) and of 15,038 bank names from `schwifty`. Only extracts of the
+official lists were available, so these bound no rate for the full lists.
+
+| list | keys before | keys now | matches before | matches now |
+| --- | --- | --- | --- | --- |
+| extracts of the OFAC, EU, UN and UK lists | 870 | 903 | 2 | 2 |
+| the OFAC extract's names as a plain list | 466 | 635 | 2 | 2 |
+| 2,000 real BICs | 4,874 | 5,348 | 6 | 6 |
+| about 3,000 Faker names, against 19,847 `Family, Given` | 18,786 | 22,239 | 4 | 387 |
+| the same, against 16,428 companies | | | 785 | 877 |
+
+That last list has hundreds of companies named by one family name. `Dumas, Alice` matches one, because Alice is also a town.
+
+## Earlier encodings
+
+A re-audit's mark could have been a ledger rule or a field of the policy. It follows from the position and the roster instead, which a
+certificate already proves, so it also covers the verdicts that earlier releases recorded. New payments have all keys under a policy of
+encoding version 1 too, since otherwise their position would not determine their encoding.
