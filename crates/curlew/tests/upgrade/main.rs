@@ -13,5 +13,6 @@ mod key_encodings;
 mod lost_payments;
 mod members;
 mod release_0_2;
+mod release_0_3;
 mod stuck_reaudits;
 mod unnoticed_losses;

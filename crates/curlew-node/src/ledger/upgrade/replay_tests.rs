@@ -1,7 +1,8 @@
-//! Executes the blocks of release 0.2.0 again. No node runs.
+//! Executes the blocks of releases 0.2.0 and 0.3.0 again. No node runs.
 
 use std::collections::BTreeMap;
 
+use curlew_messages::ProtocolVersion;
 use curlew_messages::block::BlockResult;
 use curlew_messages::codec::Stored;
 
@@ -18,7 +19,7 @@ fn replay_blocks(fixture: &Fixture, state: Option<&StoredState>) -> Vec<u8> {
         anyhow::Ok(())
     };
     fixture.states[0].visit_blocks(&fixture.consensus_directory, 1, collect_block).unwrap();
-    assert!(blocks.len() as u64 > fixture.states.last().unwrap().height);
+    assert!(blocks.len() as u64 >= fixture.states.last().unwrap().height);
     for (block, outcome) in blocks.split_off(&(state.map_or(0, |it| it.height) + 1)).values() {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = *block;
         ledger.enter_epoch(epoch);
@@ -28,21 +29,45 @@ fn replay_blocks(fixture: &Fixture, state: Option<&StoredState>) -> Vec<u8> {
         assert_eq!(result.compute_digest(), outcome.digest, "the digest of block {height}");
         ledger.take_epoch_request();
         ledger.apply_beacon(outcome.beacon);
+        let has_height = |it: &&StoredState| it.height == height;
+        if let Some(stored) = fixture.states.iter().find(has_height)
+            && stored.snapshot[0] >= ProtocolVersion::V3.into()
+        {
+            assert!(ledger.to_snapshot() == stored.snapshot, "the snapshot of block {height}");
+        }
     }
     ledger.to_snapshot()
 }
 
+#[track_caller]
+fn assert_snapshots_lead_to(fixture: &Fixture, expected: &[u8]) {
+    for state in &fixture.states {
+        assert!(
+            replay_blocks(fixture, Some(state)) == expected,
+            "a field that the snapshot of block {} lacks has changed before its protocol version",
+            state.height
+        );
+    }
+}
+
 #[test]
 fn stored_blocks_replay_with_the_same_results_and_state_from_the_genesis_and_any_snapshot() {
-    for cluster in ["busy", "history"] {
-        let fixture = Fixture::extract_from("../0.2.0", cluster);
-        let expected = replay_blocks(&fixture, None);
-        for state in &fixture.states {
-            assert!(
-                replay_blocks(&fixture, Some(state)) == expected,
-                "a field that the snapshot of block {} lacks has changed before the revised rules",
-                state.height
-            );
+    for directory in ["../0.2.0", "../0.3.0"] {
+        for cluster in ["busy", "history"] {
+            let fixture = Fixture::extract_from(directory, cluster);
+            assert_snapshots_lead_to(&fixture, &replay_blocks(&fixture, None));
         }
+    }
+}
+
+#[test]
+fn upgrade_by_release_0_3_replays_with_the_same_results_and_state_from_any_snapshot() {
+    for release in ["0.1.0", "0.2.0"] {
+        let (cluster, genesis_directory) = (format!("upgraded-{release}"), format!("../{release}"));
+        let fixture = Fixture::extract_with_genesis("../0.3.0", &cluster, &genesis_directory);
+        let [first, .., last] = &fixture.states[..] else { panic!("{cluster} has one snapshot") };
+        assert!(first.snapshot[0] < last.snapshot[0], "no snapshot precedes the upgrade");
+        assert_eq!(fixture.network.protocol_version(), ProtocolVersion::V3);
+        assert_snapshots_lead_to(&fixture, &replay_blocks(&fixture, Some(last)));
     }
 }

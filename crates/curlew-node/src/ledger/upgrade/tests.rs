@@ -38,10 +38,18 @@ impl Fixture {
     }
 
     pub(super) fn extract_from(directory: &str, cluster: &str) -> Self {
+        Self::extract_with_genesis(directory, cluster, directory)
+    }
+
+    pub(super) fn extract_with_genesis(
+        directory: &str,
+        cluster: &str,
+        genesis_directory: &str,
+    ) -> Self {
         let (root, path) =
             (tempfile::tempdir().unwrap(), format!("{cluster}/nodes/f01-ledger/data"));
         let archive = format!("{FIXTURE_DIRECTORY}/{directory}/clusters.tar.xz");
-        let genesis_path = format!("{directory}/genesis.json");
+        let genesis_path = format!("{genesis_directory}/genesis.json");
         let status = Command::new("tar").args(["-xf", &archive, &path]).current_dir(&root).status();
         assert!(status.unwrap().success());
         let data_directory = root.path().join(path);
