@@ -174,6 +174,18 @@ tests:
               summary: 'Checkpoints are late, so breaches of daily limits show late. "curlew status" has the cause.'
   - interval: 1m
     input_series:
+      - { series: 'curlew_stale_exposure_groups{instance="normal"}', values: 0x40 }
+      - { series: 'curlew_stale_exposure_groups{instance="restarted"}', values: 0x29 3 0x9 }
+      - { series: 'curlew_stale_exposure_groups{instance="faulty"}', values: 0x28 1x11 }
+    alert_rule_test:
+      - alertname: CurlewDailyExposureStale
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: faulty }
+            exp_annotations:
+              summary: 'At faulty, daily_exposure is stale, so a breach may not show. "curlew status" has the cause.'
+  - interval: 1m
+    input_series:
       - { series: 'curlew_lost_transactions{instance="normal"}', values: 0x40 }
       - { series: 'curlew_lost_transactions{instance="faulty"}', values: 1x40 }
     alert_rule_test:

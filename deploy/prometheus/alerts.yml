@@ -92,6 +92,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'Checkpoints are late, so breaches of daily limits show late. "curlew status" has the cause.'
+      - alert: CurlewDailyExposureStale
+        expr: curlew_stale_exposure_groups > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: 'At {{ $labels.instance }}, daily_exposure is stale, so a breach may not show. "curlew status" has the cause.'
       - alert: CurlewWriteOffNeeded
         expr: curlew_lost_transactions > 0
         for: 1m

@@ -60,7 +60,8 @@ pub struct DailyVerdicts {
     /// The currency.
     #[schema(value_type = String, example = "EUR")]
     pub currency: Currency,
-    /// Whether the total sent to every counterparty is at most the daily limit.
+    /// Whether the total sent to every counterparty is at most the daily limit. In the report of a day it is
+    /// `stale` in place of `pass` while the group has a payment of over 60 s after `last_position`.
     pub daily_exposure: Verdict,
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is pending until the day is closed.
@@ -73,7 +74,7 @@ pub struct DailyVerdicts {
     pub unverified: bool,
     /// Whether either verdict has the mark `unauthenticated`.
     pub unauthenticated: bool,
-    /// The checkpoint, counted from 1.
+    /// The checkpoint, counted from 1. It and the next two fields are 0 if a `stale` group has no verdict yet.
     pub checkpoint: u64,
     /// The verdicts cover the ledger from its start to this position.
     pub last_position: u64,
@@ -104,6 +105,16 @@ pub struct DayReport {
     pub statement_currencies: Option<Vec<Currency>>,
     /// By member and currency. Until the day is closed, only senders have verdicts.
     pub verdicts: Vec<DailyVerdicts>,
+}
+
+/// A settlement date with groups whose `daily_exposure` reads `stale`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StaleDay {
+    /// The date.
+    #[schema(value_type = String, format = Date)]
+    pub settlement_date: SettlementDate,
+    /// The number of those groups, of all members.
+    pub group_count: u64,
 }
 
 /// The parameters of a page of intraday verdicts.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{CustodySnapshot, ReauditRule, Status, Transaction};
+use crate::{CustodySnapshot, ReauditRule, StaleDay, Status, Transaction};
 
 /// The [`Overview::not_ready_reason`] of a network before its first policy.
 pub const NO_POLICY_REASON: &str = "the firms have not approved a policy";
@@ -63,6 +63,10 @@ pub struct Overview {
     pub violations: Vec<Transaction>,
     /// The violations that re-audits have found, for each rule that they can evaluate.
     pub reaudit_failures: Vec<ReauditFailures>,
+    /// The dates with a `daily_exposure` that reads `stale`, in ascending order. After a minute without the
+    /// ledger's latest block, every intraday pass does.
+    #[serde(default)]
+    pub stale_days: Vec<StaleDay>,
     /// The audit firms and their nodes.
     pub firms: Vec<FirmHealth>,
     /// The latest holder count, or null until the first has finished.

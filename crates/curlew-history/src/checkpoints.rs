@@ -81,11 +81,21 @@ impl Merger<'_> {
 
     /// Returns the groups of the `rows`.
     fn add_rows(&mut self, date: SettlementDate, rows: &[DailyVerdicts]) -> Vec<Group> {
-        let to_bit = |verdict| (verdict != Verdict::Pending).then_some(verdict == Verdict::Pass);
+        let to_bit = |verdict| {
+            (!matches!(verdict, Verdict::Pending | Verdict::Stale))
+                .then_some(verdict == Verdict::Pass)
+        };
         let mut groups = Vec::new();
-        for row in rows {
+        // A stale row has no verdict yet, or stands for the pass of its checkpoint.
+        for row in
+            rows.iter().filter(|row| (row.daily_exposure, row.checkpoint) != (Verdict::Stale, 0))
+        {
+            let exposure = match (row.daily_exposure, row.daily_conservation) {
+                (Verdict::Stale, Verdict::Pending) => Some(true),
+                (verdict, _) => to_bit(verdict),
+            };
             let member = self.facts.members.get_id(&row.member);
-            let Some((member, exposure)) = member.zip(to_bit(row.daily_exposure)) else {
+            let Some((member, exposure)) = member.zip(exposure) else {
                 let description = format!("{row:?} has an unknown member or no verdict");
                 self.report.add_violation(Promise::CorrectDailyVerdicts, description);
                 continue;

@@ -75,16 +75,21 @@ impl Index {
         Ok(self.get_row(Table::Progress, &build_key(date))?.map(|DateRange(range)| range))
     }
 
-    /// Returns the ranges of the dates from `first` to `last`.
+    /// Returns the dates from `first` to `last` that have a range, with that range.
     pub(crate) fn list_date_ranges(
         &self,
         first: SettlementDate,
         last: SettlementDate,
-    ) -> io::Result<Vec<Range<u64>>> {
+    ) -> io::Result<Vec<(SettlementDate, Range<u64>)>> {
         let (rows, last_key) =
             (self.0.scan(Table::Progress, &build_key(Some(first))), build_key(Some(last)));
         (rows.take_while(|row| !row.as_ref().is_ok_and(|(key, _)| *key > last_key)))
-            .map(|row| Ok(curlew_segments::parse_value::<DateRange>(&row?.1)?.0))
+            .map(|row| {
+                let (key, value) = row?;
+                let date = key.last_chunk().expect("the key is between two with a date");
+                let DateRange(range) = curlew_segments::parse_value(&value)?;
+                Ok((SettlementDate(u16::from_be_bytes(*date)), range))
+            })
             .collect()
     }
 }

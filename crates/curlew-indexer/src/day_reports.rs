@@ -1,5 +1,6 @@
 //! The daily verdicts and the events of their certificates, read from the gateway's index.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayReport, ExposurePage, MAX_PAGE_LENGTH, Verdict};
@@ -7,27 +8,37 @@ use curlew_messages::block::CertifiedEvent;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::{Network, NodeId};
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::{Account, MemberId, SettlementDate};
 
-use crate::IndexedVerdict;
 use crate::index::Index;
+use crate::staleness::{CheckedDay, check_day};
+use crate::{IndexedVerdict, PaymentAges};
 
-/// Returns the latest verdicts of `date`, of all members or of `member`.
+/// Returns the latest verdicts of `date` as they read at `ages`, of all members or of `member`.
 pub fn read_report(
     index: &Index,
     network: &Network,
+    ages: PaymentAges,
     date: SettlementDate,
     member: Option<MemberId>,
 ) -> io::Result<DayReport> {
-    let (status, verdicts) = index.get_day(date)?;
+    let CheckedDay { status, verdicts, stale_accounts } = check_day(index, ages, date)?;
     let missing = index.get_missing_statements(date)?;
-    let describe_account = |(account, indexed)| {
-        let mut row = describe_verdicts(network, member, [indexed]).next()?;
-        let is_missing = row.daily_conservation == Verdict::Fail && missing.contains(&account);
+    let describe_account = |account: &Account| {
+        let Some(&indexed) = verdicts.get(account) else {
+            return describe_unjudged_account(network, *account);
+        };
+        let mut row = describe_verdict(network, indexed);
+        if stale_accounts.contains(account) {
+            row.daily_exposure = Verdict::Stale;
+        }
+        let is_missing = row.daily_conservation == Verdict::Fail && missing.contains(account);
         row.daily_conservation_marks.extend(is_missing.then_some(DailyMark::MissingStatement));
-        Some(row)
+        row
     };
-    let verdicts = verdicts.into_iter().filter_map(describe_account).collect();
+    let accounts = BTreeSet::from_iter(verdicts.keys().chain(&stale_accounts));
+    let selected = accounts.into_iter().filter(|account| member.is_none_or(|id| id == account.0));
+    let verdicts = selected.map(describe_account).collect();
     let filing = index.get_calendar()?.get_filing(date).cloned();
     let statement_currencies = filing.map(|filing| filing.currencies);
     Ok(DayReport { settlement_date: date, status, statement_currencies, verdicts })
@@ -47,7 +58,9 @@ pub fn read_exposure_page(
         let verdicts = verdicts?;
         read_count += verdicts.len();
         page.next = verdicts.first().map_or(page.next, |indexed| indexed.checkpoint + 1);
-        page.verdicts.extend(describe_verdicts(network, member, verdicts));
+        let selected =
+            verdicts.into_iter().filter(|it| member.is_none_or(|id| id == it.verdict.group.member));
+        page.verdicts.extend(selected.map(|indexed| describe_verdict(network, indexed)));
         if read_count >= MAX_PAGE_LENGTH {
             break;
         }
@@ -75,28 +88,37 @@ fn list_marks(verdict: &DailyVerdict, rule: DailyRule) -> Vec<DailyMark> {
     marks.into_iter().filter(|(_, rules)| rules.covers(rule)).map(|(mark, _)| mark).collect()
 }
 
-fn describe_verdicts(
-    network: &Network,
-    member: Option<MemberId>,
-    verdicts: impl IntoIterator<Item = IndexedVerdict>,
-) -> impl Iterator<Item = DailyVerdicts> {
-    let is_selected =
-        move |indexed: &IndexedVerdict| member.is_none_or(|id| id == indexed.verdict.group.member);
-    verdicts.into_iter().filter(is_selected).map(|indexed| {
-        let IndexedVerdict { verdict, checkpoint, last_position, policy_version } = indexed;
-        DailyVerdicts {
-            member: network.get_name(NodeId::Gateway(verdict.group.member)),
-            currency: verdict.group.currency,
-            daily_exposure: verdict.exposure.into(),
-            daily_conservation: verdict.conservation.map_or(Verdict::Pending, Verdict::from),
-            daily_exposure_marks: list_marks(&verdict, DailyRule::Exposure),
-            daily_conservation_marks: (verdict.conservation)
-                .map_or(Vec::new(), |_| list_marks(&verdict, DailyRule::Conservation)),
-            unverified: verdict.unverified.is_set(),
-            unauthenticated: verdict.unauthenticated.is_set(),
-            checkpoint,
-            last_position,
-            policy_version,
-        }
-    })
+/// Returns the row of an account with an overdue payment and without a verdict.
+fn describe_unjudged_account(network: &Network, (member, currency): Account) -> DailyVerdicts {
+    DailyVerdicts {
+        member: network.get_name(NodeId::Gateway(member)),
+        currency,
+        daily_exposure: Verdict::Stale,
+        daily_conservation: Verdict::Pending,
+        daily_exposure_marks: Vec::new(),
+        daily_conservation_marks: Vec::new(),
+        unverified: false,
+        unauthenticated: false,
+        checkpoint: 0,
+        last_position: 0,
+        policy_version: 0,
+    }
+}
+
+fn describe_verdict(network: &Network, indexed: IndexedVerdict) -> DailyVerdicts {
+    let IndexedVerdict { verdict, checkpoint, last_position, policy_version } = indexed;
+    DailyVerdicts {
+        member: network.get_name(NodeId::Gateway(verdict.group.member)),
+        currency: verdict.group.currency,
+        daily_exposure: verdict.exposure.into(),
+        daily_conservation: verdict.conservation.map_or(Verdict::Pending, Verdict::from),
+        daily_exposure_marks: list_marks(&verdict, DailyRule::Exposure),
+        daily_conservation_marks: (verdict.conservation)
+            .map_or(Vec::new(), |_| list_marks(&verdict, DailyRule::Conservation)),
+        unverified: verdict.unverified.is_set(),
+        unauthenticated: verdict.unauthenticated.is_set(),
+        checkpoint,
+        last_position,
+        policy_version,
+    }
 }

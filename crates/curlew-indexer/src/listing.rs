@@ -8,7 +8,7 @@ use curlew_api::{
 };
 use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::maintenance::reaudit::KeyEncodingStart;
-use curlew_rules::SettlementDate;
+use curlew_rules::{Currency, SettlementDate};
 use curlew_segments::Commitments;
 
 use crate::date_ranges::END_ALIGNMENT;
@@ -87,7 +87,9 @@ pub fn find_payment_range(
 ) -> io::Result<Option<Range<u64>>> {
     // The first payment of a date is usually at the start of its range, and the last one near the end.
     let ranges = index.list_date_ranges(*dates.start(), *dates.end())?;
-    let Some(range) = merge_ranges(ranges.into_iter().chain(index.get_date_range(None)?)) else {
+    let Some(range) =
+        merge_ranges(ranges.into_iter().map(|(_, range)| range).chain(index.get_date_range(None)?))
+    else {
         return Ok(None);
     };
     let read_window = |start: u64| {
@@ -117,7 +119,7 @@ pub(crate) fn convert_time(time: WallTime) -> Option<Timestamp> {
 }
 
 /// Returns the smallest range that covers `ranges`.
-fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
+pub(crate) fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
     ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
 }
 
@@ -184,7 +186,7 @@ fn read_candidates(
                 continue;
             };
             if is_selected_member && listed.terms.is_none() {
-                archived.add_terms(index, &mut listed)?;
+                listed.terms = archived.read_terms(index, position)?;
             }
             if filter.matches(&listed) {
                 if page.transactions.len() == limit {
@@ -200,19 +202,22 @@ fn read_candidates(
 
 /// Reads dates and currencies from the segments' commitments, for ascending positions.
 #[derive(Default)]
-struct ArchivedTerms {
+pub(crate) struct ArchivedTerms {
     /// The last chunk, and the end of its positions.
     chunk: Option<(Commitments, u64)>,
     chunk_count: usize,
 }
 
 impl ArchivedTerms {
-    fn is_exhausted(&self) -> bool {
+    pub(crate) fn is_exhausted(&self) -> bool {
         self.chunk_count >= MAX_PAGE_CHUNK_COUNT
     }
 
-    fn add_terms(&mut self, index: &Index, listed: &mut ListedTransaction) -> io::Result<()> {
-        let position = listed.position;
+    pub(crate) fn read_terms(
+        &mut self,
+        index: &Index,
+        position: u64,
+    ) -> io::Result<Option<(SettlementDate, Currency)>> {
         if self.chunk.as_ref().is_none_or(|&(_, end)| position >= end) {
             let history = index.0.get_history()?.filter(|it| position < it.header.next_position);
             let chunk = history.map_or(Ok(None), |history| history.read_commitments(position))?;
@@ -221,7 +226,6 @@ impl ArchivedTerms {
             self.chunk_count += usize::from(self.chunk.is_some());
         }
         let terms = self.chunk.as_ref().map(|(commitments, _)| commitments.get_row(position).0);
-        listed.terms = terms.map(|terms| (terms.settlement_date, terms.currency));
-        Ok(())
+        Ok(terms.map(|terms| (terms.settlement_date, terms.currency)))
     }
 }

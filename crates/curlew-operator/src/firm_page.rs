@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use curlew_api::{DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery};
 use curlew_http::{BackendError, PageBackend, Server, serve_firm_page};
+use curlew_indexer::PaymentAges;
 use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::overview::{list_firms, read_violations, summarize_maintenance};
+use curlew_indexer::staleness::list_stale_days;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::SettlementDate;
@@ -128,6 +130,9 @@ impl State {
                 Ok((it.summary().clone(), read_violations(it.index(), network, it.summary())?))
             })
             .await?;
+        let ages =
+            PaymentAges::from_wall_clock(SystemTime::now(), reader.session.check_recency().is_ok());
+        let stale_days = reader.read_replay(move |it, _| list_stale_days(it.index(), ages)).await?;
         let firms = list_firms(&network, &summary, &header.suspended, |node| match node {
             NodeId::Auditor(id) => !silent_auditors.contains(&id),
             _ => reader.session.is_connected(node),
@@ -151,6 +156,7 @@ impl State {
             totals: summary.totals,
             violations,
             reaudit_failures,
+            stale_days,
             holders: holders.clone().map(|(it, time)| HolderSnapshot {
                 age_ms: time.elapsed().as_millis() as u64,
                 ..it

@@ -9,18 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use curlew_api::{
     DayReport, DayStatus, ExposurePage, ListedTransaction, ListingFilter, MAX_PAGE_LENGTH,
     PaymentState, Transaction, TransactionHolders, VerdictPage, VerdictQuery,
 };
-use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::{CLOSING_TIMEOUT, count_holders, get_holders};
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::{read_filtered_page, read_transactions};
 use curlew_indexer::replay::Replay;
+use curlew_indexer::{PaymentAges, day_reports};
 use curlew_ledger_client::{LedgerSession, QueryContext, RemoteBlobs, wait_for_response};
 use curlew_messages::block::CertifiedEvent;
 use curlew_messages::certificate::TransactionCertificate;
@@ -318,7 +318,8 @@ impl LedgerReader {
         member: Option<MemberId>,
     ) -> anyhow::Result<DayReport> {
         self.read_day(date, move |index, network| {
-            day_reports::read_report(index, network, date, member)
+            let ages = PaymentAges::from_wall_clock(SystemTime::now(), true);
+            day_reports::read_report(index, network, ages, date, member)
         })
         .await
     }

@@ -65,6 +65,7 @@ impl From<Verdict> for Cell<'_> {
             Verdict::Pending => "pending",
             Verdict::WrittenOff => "written_off",
             Verdict::Unknown => "unknown",
+            Verdict::Stale => "stale",
         })
     }
 }

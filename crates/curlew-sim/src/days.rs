@@ -3,7 +3,7 @@
 use curlew_api::{DayStatus, RequestPosition, RequestTime, StatementResult};
 use curlew_gateway::{Rejection, Request, Response};
 use curlew_history::Event as HistoryEvent;
-use curlew_indexer::day_reports::{read_exposure_page, read_report};
+use curlew_indexer::day_reports::read_exposure_page;
 use curlew_messages::NodeId;
 use curlew_messages::block::{CertifiedEvent, Event};
 use curlew_messages::entry::EntryBody;
@@ -198,8 +198,7 @@ impl Simulation {
             return;
         }
         let (index, network) = (self.get_index(member), self.network());
-        let report =
-            read_report(&index, network, settlement_date, None).expect("the index is valid");
+        let report = self.read_day_report(member, settlement_date);
         let page = read_exposure_page(&index, network, settlement_date, None, 0);
         let verdicts = page.expect("the index is valid").verdicts;
         let gateway = network.get_name(NodeId::Gateway(member));

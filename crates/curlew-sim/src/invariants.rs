@@ -52,6 +52,8 @@ pub enum Invariant {
     JobsFinish,
     /// A gateway's totals are the sums of the accepted payments, and within the bounds it has them.
     ExactTotals,
+    /// A day report covers each payment of over 60 s, or its group reads `stale` or `fail`.
+    CoveredOrStale,
 }
 
 /// A broken invariant.
@@ -72,6 +74,7 @@ impl fmt::Display for Violation {
 #[derive(Default)]
 pub(crate) struct Monitor {
     pub violations: Vec<Violation>,
+    pub staleness: crate::staleness::Staleness,
     accepted_tags: BTreeSet<Tag>,
     /// The first honest vote on each position.
     honest_votes: BTreeMap<u64, (Digest, Outcome)>,
@@ -99,6 +102,7 @@ impl Simulation {
     }
 
     pub(crate) fn check_last_block(&mut self) {
+        self.check_staleness();
         let block = self.consensus.blocks.last().expect("a block was finalized");
         let accused = block.certified.result.events.iter().find_map(|event| match *event {
             Event::FalseVote { auditor, .. } if self.is_honest(auditor) => Some(auditor),

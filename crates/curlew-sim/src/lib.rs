@@ -43,6 +43,7 @@ mod restoration;
 mod scheduler;
 mod segment_faults;
 mod simulation;
+mod staleness;
 mod store;
 mod totals;
 mod truth;

@@ -4,7 +4,7 @@ import { getToken } from "./token.js";
 
 /**
  * @typedef {"well_formed" | "counterparty_limit" | "sanctions"} Rule
- * @typedef {"pass" | "fail" | "pending" | "unknown" | "written_off"} Verdict
+ * @typedef {"pass" | "fail" | "pending" | "unknown" | "written_off" | "stale"} Verdict
  *
  * @typedef {object} LatestReaudit
  * @property {number} policy_version
@@ -114,6 +114,7 @@ import { getToken } from "./token.js";
  * @property {ActivityInterval[]} recent_intervals
  * @property {Transaction[]} violations
  * @property {ReauditFailures[]} reaudit_failures
+ * @property {{ settlement_date: string, group_count: number }[]} stale_days
  * @property {FirmHealth[]} firms
  * @property {HolderSnapshot | null} holders
  * @property {CustodySnapshot | null} custody

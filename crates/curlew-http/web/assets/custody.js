@@ -1,12 +1,11 @@
 // The auditors' work on stored shares, as a ledger node reports it.
 
 import { createElement, createFacts, createNote, getElement, updateChildren } from "./dom.js";
-import { formatAge, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { formatAge, formatCount, formatDates, formatDuration, formatQuantity } from "./format.js";
 
 /** @import { CampaignSummary, CheckpointSummary, CustodySnapshot, ReauditSummary } from "./api.js" */
 
 const MAX_FINISHED_TASK_COUNT = 3;
-const MAX_LISTED_DATE_COUNT = 2;
 /** The age from which a report says how old it is. */
 const STALE_AGE_MS = 10_000;
 
@@ -96,12 +95,6 @@ function createCampaigns(campaigns) {
       (campaign, index) => index < MAX_FINISHED_TASK_COUNT || listProblems(campaign).length > 0,
     );
   return [...running, ...finished].map(createCampaign);
-}
-
-/** @param {string[]} dates */
-function formatDates(dates) {
-  if (dates.length <= MAX_LISTED_DATE_COUNT) return dates.join(", ") || "none";
-  return `${dates.length}, from ${dates[0]} to ${dates.at(-1)}`;
 }
 
 /** @param {CheckpointSummary} checkpoints */

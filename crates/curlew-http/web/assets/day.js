@@ -1,12 +1,21 @@
 // The violations and the daily verdicts of one settlement date.
 
 import { ApiError, describeError, fetchDayReport, fetchListing, fetchOverview } from "./api.js";
-import { createElement, createNote, createTable, getElement, getValue } from "./dom.js";
+import {
+  createElement,
+  createNote,
+  createTable,
+  getElement,
+  getValue,
+  updateChildren,
+} from "./dom.js";
 import { formatCount, formatDateTime, formatQuantity } from "./format.js";
 import { showLookup } from "./lookup.js";
+import { getToken } from "./token.js";
 import { createFailures, createVerdict } from "./verdicts.js";
 
 /** @import { DailyRule, DailyVerdicts, Transaction } from "./api.js" */
+/** @typedef {{ date: string, member: string, status: string, verdicts: DailyVerdicts[] }} ShownReport */
 
 const PAGE_LENGTH = 50;
 const EXPORT_PAGE_LENGTH = 10_000;
@@ -15,6 +24,9 @@ const MAX_EXPORT_ROW_COUNT = 1_000_000;
 /** The latest payments get their acceptance and their verdicts within a few blocks. */
 const MAX_POLL_COUNT = 25;
 const POLL_INTERVAL_MS = 200;
+const REPORT_INTERVAL_MS = 1000;
+/** A pass becomes stale 5 s before its payment is 60 s old. */
+const MAX_REPORT_AGE_MS = 4000;
 
 /** The columns of `curlew verdicts --output csv`. @type {Record<string, (row: Transaction) => unknown>} */
 const CSV_COLUMNS = {
@@ -37,6 +49,11 @@ let pageStarts = [0];
 let pageIndex = 0;
 /** Actions run one after another, so that a slow one cannot replace the result of a later one. */
 let lastAction = Promise.resolve();
+/** @type {ShownReport | undefined} */
+let shownReport;
+/** When `shownReport` arrived. */
+let reportUnixMs = 0;
+let isRefreshing = false;
 
 /** @param {string} text */
 function showNote(text) {
@@ -135,6 +152,55 @@ function createDailyVerdict(row, rule) {
   );
 }
 
+/** @param {ShownReport} report */
+function renderReport(report) {
+  [shownReport, reportUnixMs] = [report, Date.now()];
+  const { date, member, status, verdicts } = report;
+  const rows = verdicts
+    .filter((row) => !member || row.member.toLowerCase() === member.toLowerCase())
+    .map((row) => [
+      row.member,
+      row.currency,
+      createDailyVerdict(row, "daily_exposure"),
+      createDailyVerdict(row, "daily_conservation"),
+      String(row.last_position),
+    ]);
+  const finality = status === "closed" ? "final" : `${status.replace("_", " ")}, not final`;
+  getElement("day-status").textContent = `Daily verdicts of ${date} (${finality})`;
+  updateChildren(
+    getElement("day-verdicts"),
+    rows.length > 0
+      ? createTable(["Member", "Currency", "Exposure", "Conservation", "Up to position"], rows)
+      : createNote("None."),
+  );
+}
+
+/** Keeps the verdicts of a day current until it is closed. Without a recent report, no pass stays. */
+async function refreshReport() {
+  if (!shownReport || shownReport.status === "closed") return;
+  const hasFixedTotals = ["totals_fixed", "closing"].includes(shownReport.status);
+  if (!hasFixedTotals && Date.now() - reportUnixMs > MAX_REPORT_AGE_MS) {
+    const verdicts = shownReport.verdicts.map((row) =>
+      row.daily_exposure === "pass"
+        ? { ...row, daily_exposure: /** @type {const} */ ("stale") }
+        : row,
+    );
+    renderReport({ ...shownReport, verdicts });
+  }
+  if (isRefreshing || document.hidden || !getToken()) return;
+  const { date } = shownReport;
+  isRefreshing = true;
+  const [result] = await Promise.allSettled([fetchDayReport(date)]);
+  isRefreshing = false;
+  if (
+    result.status === "fulfilled" &&
+    shownReport.date === date &&
+    shownReport.status !== "closed"
+  ) {
+    renderReport({ ...shownReport, ...result.value });
+  }
+}
+
 async function showDay() {
   const { date, member } = readForm();
   getElement("day-result").hidden = true;
@@ -149,23 +215,7 @@ async function showDay() {
     ...(member ? { member } : {}),
   };
   pageStarts = [0];
-  const { status, verdicts } = await fetchDayReport(date);
-  const rows = verdicts
-    .filter((row) => !member || row.member.toLowerCase() === member.toLowerCase())
-    .map((row) => [
-      row.member,
-      row.currency,
-      createDailyVerdict(row, "daily_exposure"),
-      createDailyVerdict(row, "daily_conservation"),
-      String(row.last_position),
-    ]);
-  const finality = status === "closed" ? "final" : `${status.replace("_", " ")}, not final`;
-  getElement("day-status").textContent = `Daily verdicts of ${date} (${finality})`;
-  getElement("day-verdicts").replaceChildren(
-    rows.length > 0
-      ? createTable(["Member", "Currency", "Exposure", "Conservation", "Up to position"], rows)
-      : createNote("None."),
-  );
+  renderReport({ date, member, ...(await fetchDayReport(date)) });
   await showPage(0);
   getElement("day-result").hidden = false;
 }
@@ -216,3 +266,4 @@ getElement("day-export").addEventListener("click", () => queueAction(exportRows)
 getElement("day-violations").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) showLookup("position", target.value);
 });
+setInterval(refreshReport, REPORT_INTERVAL_MS);

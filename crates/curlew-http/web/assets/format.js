@@ -41,3 +41,11 @@ export function formatTime(unixMs) {
 export function formatDateTime(unixMs) {
   return new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 }
+
+const MAX_LISTED_DATE_COUNT = 2;
+
+/** @param {string[]} dates */
+export function formatDates(dates) {
+  if (dates.length <= MAX_LISTED_DATE_COUNT) return dates.join(", ") || "none";
+  return `${dates.length}, from ${dates[0]} to ${dates.at(-1)}`;
+}

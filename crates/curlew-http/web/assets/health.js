@@ -2,7 +2,7 @@
 
 import { isGatewayOverview } from "./api.js";
 import { createElement, createNote, getElement, updateChildren } from "./dom.js";
-import { formatAge, formatCount, formatQuantity } from "./format.js";
+import { formatAge, formatCount, formatDates, formatQuantity } from "./format.js";
 
 /** @import { FirmHealth, HolderSnapshot, NodeHealth, Overview } from "./api.js" */
 /** @typedef {"good" | "warning" | "critical"} Severity */
@@ -84,14 +84,28 @@ function listImpairedNodes(firm) {
 }
 
 /** @param {Overview} overview */
+function describeStaleDays({ stale_days }) {
+  if (stale_days.length === 0) return [];
+  const groupCount = stale_days.reduce((sum, day) => sum + day.group_count, 0);
+  const dates = formatDates(stale_days.map((day) => day.settlement_date));
+  const groups = formatQuantity(groupCount, "group");
+  return [`The daily exposure of ${groups} is stale, so a breach may not show. Dates: ${dates}.`];
+}
+
+/** @param {Overview} overview */
 function renderSummary(overview) {
-  const outages = listOutages(overview);
+  const [outages, staleness] = [listOutages(overview), describeStaleDays(overview)];
   const height = formatCount(overview.status.ledger_height);
   const lag = overview.is_current
     ? []
-    : [`Totals and violations are only those up to block ${height}.`];
+    : [[`Totals and violations are only those up to block ${height}.`, ...staleness].join(" ")];
   if (outages.length > 0)
-    return renderBanner("critical", "Outage.", [...outages, ...lag].join(" "));
+    return renderBanner(
+      "critical",
+      "Outage.",
+      `${outages.join(" ")} ${lag[0] ?? staleness[0] ?? ""}`.trim(),
+    );
+  if (staleness[0] && !lag[0]) return renderBanner("critical", "Late checkpoints.", staleness[0]);
   if (!isGatewayOverview(overview)) {
     const problems = overview.firms
       .flatMap(listImpairedNodes)

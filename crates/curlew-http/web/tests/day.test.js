@@ -135,6 +135,43 @@ test("daily verdict names the last position that it covers", async (context) => 
   assert.equal(actual, String(expected.last_position));
 });
 
+test("stale exposure is in the banner", async (context) => {
+  const { page } = await openDayForm(context);
+  await page.route(/v1\/overview/, async (route) => {
+    const json = await (await route.fetch()).json();
+    json.stale_days = [{ settlement_date: "2025-01-09", group_count: 2 }];
+    await route.fulfill({ json });
+  });
+  await waitForText(page.getByRole("status"), /Late checkpoints.*2 groups is stale.*2025-01-09/);
+});
+
+test("shown pass of an open day follows the report, and is stale without one", async (context) => {
+  const { page, showDay } = await openDayForm(context);
+  /** @type {string[] | undefined} */
+  let exposures = ["pass", "pass"];
+  await page.route(/v1\/days/, async (route) => {
+    const json = await (await route.fetch()).json();
+    const verdicts = exposures?.map((daily_exposure, index) => ({
+      ...json.verdicts[index],
+      daily_exposure,
+    }));
+    await route.fulfill(
+      verdicts ? { json: { ...json, status: "open", verdicts } } : { status: 503 },
+    );
+  });
+  /** @param {number} row @param {string} text */
+  const waitForExposure = (row, text) =>
+    waitForText(page.locator(`#day-verdicts tbody tr:nth-child(${row}) > :nth-child(3)`), text);
+  await showDay();
+  await waitForExposure(2, "pass");
+  exposures = ["pass", "fail"];
+  await waitForExposure(2, "fail");
+  exposures = undefined;
+  await waitForExposure(1, "stale");
+  await waitForExposure(2, "fail");
+  await assertAccessible(page);
+});
+
 test("failed rule of a day is in view on a narrow screen", async (context) => {
   for (const width of [390, 320]) {
     const { page, showDay } = await openDayForm(context, width);

@@ -58,6 +58,7 @@ pub(super) struct Backend {
     pub(super) policies: Arc<PolicyArchive>,
     pub(super) commitments: Arc<CommitmentCopy>,
     pub(super) backfill: Arc<super::backfill::Backfill>,
+    pub(super) staleness: super::staleness::Staleness,
 }
 
 pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
@@ -99,9 +100,10 @@ impl Backend {
     async fn read_day<T: Send + 'static>(
         &self,
         date: SettlementDate,
-        read: impl Fn(&Index, &Network) -> io::Result<T> + Copy + Send + 'static,
+        read: impl Fn(&Index, &Network) -> io::Result<T> + Clone + Send + 'static,
     ) -> Result<T, BackendError> {
         let network = self.driver.get_network();
+        let read_final = read.clone();
         let final_value = self.read_history(move |index, _| {
             // An import writes the calendar before the verdicts, and those before the roster.
             let was_importing = index.get_coverage()?.is_importing;
@@ -111,7 +113,7 @@ impl Backend {
                 && verdicts
                     .keys()
                     .all(|(member, _)| usize::from(member.0) < network.member_count());
-            is_final.then(|| read(index, &network)).transpose()
+            is_final.then(|| read_final(index, &network)).transpose()
         });
         match final_value.await? {
             Some(value) => Ok(value),
@@ -327,8 +329,9 @@ impl GatewayBackend for Backend {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> Result<DayReport, BackendError> {
+        let staleness = self.staleness.clone();
         self.read_day(date, move |index, network| {
-            day_reports::read_report(index, network, date, member)
+            day_reports::read_report(index, network, staleness.get_ages(true), date, member)
         })
         .await
     }

@@ -25,6 +25,7 @@ mod recency;
 mod replica_links;
 mod requests;
 mod sealed_transactions;
+mod staleness;
 mod storage;
 mod totals;
 mod waiters;
@@ -147,6 +148,7 @@ async fn serve_gateway(
     .unzip();
     let http_metrics = HttpMetrics::register(&mut registry);
     let holder_metrics = holder_metrics::HolderMetrics::register(&mut registry);
+    let staleness = staleness::Staleness::register(&mut registry);
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
@@ -174,6 +176,7 @@ async fn serve_gateway(
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
         backfill: Arc::default(),
+        staleness,
         identity,
         keys,
         driver: handle.clone(),
@@ -184,6 +187,8 @@ async fn serve_gateway(
     tokio::spawn(backfill::run_backfill(backend.clone()));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
     tokio::spawn(holder_metrics.refresh_counts(backend.clone()));
+    tokio::spawn(staleness::observe_positions(backend.clone()));
+    tokio::spawn(staleness::scan_days(backend.clone()));
     if let Some(events) = replica_events {
         tokio::spawn(replica_links::receive_events(backend.clone(), events));
     }

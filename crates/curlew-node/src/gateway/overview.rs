@@ -55,6 +55,7 @@ pub(super) async fn get_overview(
     Ok(Overview {
         violations,
         reaudit_failures,
+        stale_days: backend.staleness.list_days(),
         holders: get_holders(backend, &overview.firms),
         custody: get_maintenance(backend, overview.status.ledger_height),
         ..overview

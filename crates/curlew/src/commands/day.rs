@@ -4,7 +4,7 @@ use std::io;
 
 use clap::{Args, Subcommand};
 use curlew_client::api::{
-    DailyCertificateQuery, DayQuery, DayReport, DayStatus, ExposurePage, ExposureQuery,
+    DailyCertificateQuery, DayQuery, DayReport, DayStatus, ExposurePage, ExposureQuery, Verdict,
 };
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::{DaysStatus, Group, WallTime};
@@ -101,6 +101,15 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
                     print_notice!("{date} is not closed, and no checkpoint has judged it.")
                 }
                 (_, false) => print_notice!("{date} is not closed; these are intraday verdicts."),
+            }
+            let stale_count =
+                report.verdicts.iter().filter(|it| it.daily_exposure == Verdict::Stale).count();
+            if stale_count > 0 {
+                print_notice!(
+                    "warning: daily_exposure is stale in {stale_count} of {} rows: no checkpoint covers a \
+                     payment of over a minute, so a breach may not show. \"curlew status\" has the cause.",
+                    report.verdicts.len()
+                );
             }
             Ok(write_report(io::stdout(), format, &report)?)
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use curlew::cluster::Role;
 use curlew::cluster::monitoring::{fetch_metrics, sum_metric};
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{Execution, TestCluster, wait_until};
 
 const DOCUMENTS: [&str; 3] = [
     include_str!("../../../../deploy/prometheus/alerts.yml"),
@@ -60,4 +60,58 @@ fn nodes_export_every_documented_metric_with_its_value() {
     cluster.run_command("schedule set --checkpoint-interval 1s").expect_success();
     wait_for_metric("curlew_checkpoint_lag_positions", 0.0..=0.0);
     wait_for_metric("curlew_checkpoint_lag_seconds", 0.0..=0.0);
+}
+
+#[test]
+fn pass_reads_stale_in_every_interface_while_no_checkpoint_covers_an_old_payment() {
+    let cluster = TestCluster::create();
+    let limits = "member,counterparty,currency,transaction_limit,daily_limit\n*,*,EUR,10,10\n";
+    cluster.write_file("limits.csv", limits);
+    let up_arguments = TestCluster::format_up_arguments(1);
+    let options = "--limits limits.csv --checkpoint-interval 1s";
+    cluster.run_command(&format!("{up_arguments} {options}")).expect_success();
+    let submit_payments = |payments: &[(u8, &str)]| {
+        let rows = payments
+            .iter()
+            .map(|(id, parties)| format!("{id},{parties},D1,C1,6.00,EUR,2027-01-08"));
+        cluster.write_payments("p.csv", &Vec::from_iter(rows));
+        cluster.run_command("submit p.csv --wait").expect_success();
+    };
+    let wait_for_exposures = |expected: &[&str]| {
+        let operator = "day report 2027-01-08 --config cluster/operators/f01.toml --output json";
+        wait_until("the gateway's and the firm's report", || {
+            let reports =
+                [cluster.run_command("day report 2027-01-08"), cluster.run_offline(operator)];
+            let is_expected = |report: Execution| {
+                report.expect_rows().iter().map(|row| &row["daily_exposure"]).eq(expected)
+            };
+            reports.into_iter().all(is_expected).then_some(())
+        });
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let nodes = cluster.open_cluster().nodes().to_vec();
+    let gateway = nodes.iter().find(|node| node.role == Role::Gateway).unwrap();
+    let wait_for_stale_count = |expected: f64| {
+        wait_until("the number of stale groups", || {
+            let metrics =
+                runtime.block_on(fetch_metrics(gateway.read_monitoring_address().unwrap())).ok()?;
+            sum_metric(&metrics, "curlew_stale_exposure_groups").filter(|&it| it == expected)
+        });
+    };
+    submit_payments(&[(0, "m01,m02"), (1, "m02,m01"), (2, "m02,m01")]);
+    wait_for_exposures(&["pass", "fail"]);
+    cluster.run_command("schedule set --checkpoint-interval 1h").expect_success();
+    submit_payments(&[(3, "m01,m02"), (4, "m02,m01"), (5, "m03,m01")]);
+
+    // The payments become overdue while ledger time stands still.
+    let ledger_nodes = nodes.iter().filter(|node| node.role == Role::Ledger);
+    let names = Vec::from_iter(ledger_nodes.map(|node| node.name.as_str())).join(" ");
+    cluster.run_command(&format!("cluster stop {names}")).expect_success();
+    wait_for_stale_count(2.0);
+    cluster.run_command(&format!("cluster start {names}")).expect_success();
+    wait_for_exposures(&["stale", "fail", "stale"]);
+
+    cluster.run_command("schedule set --checkpoint-interval 1s").expect_success();
+    wait_for_exposures(&["fail", "fail", "pass"]);
+    wait_for_stale_count(0.0);
 }

@@ -343,7 +343,11 @@ impl Harness {
                 _ => {}
             }
         }
-        completion.inspect(|completion| self.check_report(completion));
+        if let Some(completion) = completion {
+            // The gateways do not have this checkpoint yet, so their reports are at their oldest.
+            assert_eq!(self.simulation.find_hidden_payment(), None);
+            self.check_report(&completion);
+        }
     }
 
     fn check_report(&mut self, Completion { report, .. }: &Completion) {

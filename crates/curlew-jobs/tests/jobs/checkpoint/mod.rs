@@ -26,6 +26,7 @@ mod progress;
 mod seven_firms;
 mod slow_auditors;
 mod slow_links;
+mod staleness;
 mod totals;
 mod totals_liars;
 mod verdicts;

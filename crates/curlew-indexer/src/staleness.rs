@@ -1,0 +1,177 @@
+//! The groups with an overdue payment that no `daily_exposure` verdict covers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use curlew_api::{DayStatus, PaymentState, StaleDay};
+use curlew_messages::maintenance::day::{Calendar, Phase};
+use curlew_rules::{Account, Outcome, SettlementDate};
+
+use crate::index::{BatchRecord, Index};
+use crate::listing::{ArchivedTerms, merge_ranges};
+use crate::{IndexedVerdict, PaymentAges};
+
+/// The most overdue batches that are read for one date. With more, all its passes are stale.
+const MAX_SCANNED_BATCH_COUNT: usize = 20_000;
+
+type Verdicts = BTreeMap<Account, IndexedVerdict>;
+
+/// The status of a date, its latest verdicts, and the accounts whose `daily_exposure` reads `stale`.
+pub(crate) struct CheckedDay {
+    pub(crate) status: DayStatus,
+    pub(crate) verdicts: Verdicts,
+    /// None has a `fail`, and some can lack a verdict.
+    pub(crate) stale_accounts: BTreeSet<Account>,
+}
+
+/// Returns the dates with a group that reads `stale`, in ascending order.
+pub fn list_stale_days(index: &Index, ages: PaymentAges) -> io::Result<Vec<StaleDay>> {
+    let (checker, mut days) = (Checker::new(index, ages)?, Vec::new());
+    for &settlement_date in &checker.dates {
+        let group_count = checker.check_day(settlement_date)?.stale_accounts.len() as u64;
+        days.extend((group_count > 0).then_some(StaleDay { settlement_date, group_count }));
+    }
+    Ok(days)
+}
+
+/// Returns the verdicts of `date` as they read at `ages`.
+pub(crate) fn check_day(
+    index: &Index,
+    ages: PaymentAges,
+    date: SettlementDate,
+) -> io::Result<CheckedDay> {
+    match index.get_day(date)? {
+        (status, verdicts) if has_fixed_totals(status) => {
+            Ok(CheckedDay { status, verdicts, stale_accounts: BTreeSet::new() })
+        }
+        _ => Checker::new(index, ages)?.check_day(date),
+    }
+}
+
+/// The checkpoint that fixes a date's totals gives all its payments their verdicts.
+fn has_fixed_totals(status: DayStatus) -> bool {
+    matches!(status, DayStatus::TotalsFixed | DayStatus::Closing | DayStatus::Closed)
+}
+
+/// It is read before the verdicts of a date, so those are at least as recent while the index changes.
+struct Checker<'a> {
+    index: &'a Index,
+    ages: PaymentAges,
+    /// The dates that have transactions and lack fixed totals.
+    dates: Vec<SettlementDate>,
+    /// The policy in force.
+    policy_version: u64,
+    /// The end of a checkpoint under that policy. It has judged every date that has that policy.
+    checkpoint_end: u64,
+}
+
+impl<'a> Checker<'a> {
+    fn new(index: &'a Index, ages: PaymentAges) -> io::Result<Self> {
+        let (calendar, policy_version) =
+            (index.get_calendar()?, index.get_cursor()?.policy_version);
+        let mut dates = Vec::new();
+        let mut checkpoint_end = 0;
+        for (date, _) in
+            index.list_date_ranges(find_first_date(&calendar), SettlementDate(u16::MAX))?
+        {
+            if !has_fixed_totals(calendar.get_status(date)) {
+                let verdicts = index.get_day(date)?.1.into_values();
+                let current = verdicts.filter(|it| it.policy_version == policy_version);
+                checkpoint_end =
+                    current.map(|it| it.last_position + 1).fold(checkpoint_end, u64::max);
+                dates.push(date);
+            }
+        }
+        Ok(Self { index, ages, dates, policy_version, checkpoint_end })
+    }
+
+    fn check_day(&self, date: SettlementDate) -> io::Result<CheckedDay> {
+        let (status, verdicts) = self.index.get_day(date)?;
+        let mut stale_accounts = BTreeSet::new();
+        if !has_fixed_totals(status) {
+            let positions = self.find_uncovered_positions(date, status, &verdicts)?;
+            if !(self.add_overdue_accounts(date, positions, &mut stale_accounts)?
+                && self.ages.is_complete)
+            {
+                stale_accounts.extend(verdicts.keys());
+            }
+            stale_accounts
+                .retain(|account| verdicts.get(account).is_none_or(|it| it.verdict.exposure));
+        }
+        Ok(CheckedDay { status, verdicts, stale_accounts })
+    }
+
+    /// A checkpoint that judges a date judges each of its groups that has changed. It skips the dates
+    /// that have another policy, which a date keeps from its cut-off on.
+    fn find_uncovered_positions(
+        &self,
+        date: SettlementDate,
+        status: DayStatus,
+        verdicts: &Verdicts,
+    ) -> io::Result<Range<u64>> {
+        let latest = verdicts.values().max_by_key(|it| it.checkpoint);
+        let has_current_policy = status != DayStatus::CutOff
+            || latest.is_some_and(|it| it.policy_version == self.policy_version);
+        let covered_end = (latest.map_or(0, |it| it.last_position + 1))
+            .max(if has_current_policy { self.checkpoint_end } else { 0 });
+        let ranges = [self.index.get_date_range(Some(date))?, self.index.get_date_range(None)?];
+        let range = merge_ranges(ranges.into_iter().flatten()).unwrap_or_default();
+        Ok(range.start.max(covered_end)..range.end)
+    }
+
+    /// Adds the senders of the overdue payments of `date` among `positions`, and returns whether these are all.
+    fn add_overdue_accounts(
+        &self,
+        date: SettlementDate,
+        positions: Range<u64>,
+        accounts: &mut BTreeSet<Account>,
+    ) -> io::Result<bool> {
+        if positions.is_empty() {
+            return Ok(true);
+        }
+        let mut archived = ArchivedTerms::default();
+        for (batch_count, batch) in self.index.scan_batches(positions.start).enumerate() {
+            let batch = batch?;
+            if batch.first_position >= positions.end || !self.ages.is_overdue(&batch) {
+                break;
+            }
+            if batch_count == MAX_SCANNED_BATCH_COUNT || archived.is_exhausted() {
+                return Ok(false);
+            }
+            let values = batch.terms.values();
+            let is_new = |&(other, currency): &_| {
+                other == date && !accounts.contains(&(batch.member, currency))
+            };
+            if !values.is_empty() && !values.iter().any(is_new) {
+                continue;
+            }
+            for position in batch.positions().filter(|&it| may_count(&batch, it)) {
+                let terms = match batch.terms.get((position - batch.first_position) as usize) {
+                    None => archived.read_terms(self.index, position)?,
+                    terms => terms,
+                };
+                let Some((other, currency)) = terms else { return Ok(false) };
+                accounts.extend((other == date).then_some((batch.member, currency)));
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Returns a date before which all totals are fixed.
+fn find_first_date(calendar: &Calendar) -> SettlementDate {
+    let first_open = calendar.cut_off_date.unwrap_or(SettlementDate(0));
+    let first_cut_off = calendar.phases.iter().find(|(_, phase)| **phase == Phase::CutOff);
+    first_cut_off.map_or(first_open, |(&date, _)| date.min(first_open))
+}
+
+/// Whether `position` may count toward a total. Its holders can know an acceptance before the reader does.
+fn may_count(batch: &BatchRecord, position: u64) -> bool {
+    let index = (position - batch.first_position) as usize;
+    let state = batch.get_state(position);
+    !batch.is_statement(position)
+        && !batch.barred.iter().any(|(_, indices)| indices.contains(index))
+        && !matches!(state, PaymentState::Refused(_))
+        && state.get_outcome() != Some(Outcome::IllFormed)
+}
