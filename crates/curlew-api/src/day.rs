@@ -43,6 +43,9 @@ pub enum DailyMark {
     WrittenOff,
     /// The rule fails because the member filed no complete statement before the close.
     MissingStatement,
+    /// Only for a pass from before release 0.4.0, which is signed without `unverified`: the previous statement
+    /// was missing, so the opening balance was not compared.
+    OpeningNotCompared,
 }
 
 /// Writes the name that the mark has in JSON.

@@ -1,6 +1,6 @@
 //! The daily verdicts and the events of their certificates, read from the gateway's index.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayReport, ExposurePage, MAX_PAGE_LENGTH, Verdict};
@@ -24,6 +24,7 @@ pub fn read_report(
 ) -> io::Result<DayReport> {
     let CheckedDay { status, verdicts, stale_accounts } = check_day(index, ages, date)?;
     let missing = index.get_missing_statements(date)?;
+    let uncompared = find_unmarked_openings(index, network, date, &verdicts)?;
     let describe_account = |account: &Account| {
         let Some(&indexed) = verdicts.get(account) else {
             return describe_unjudged_account(network, *account);
@@ -34,6 +35,8 @@ pub fn read_report(
         }
         let is_missing = row.daily_conservation == Verdict::Fail && missing.contains(account);
         row.daily_conservation_marks.extend(is_missing.then_some(DailyMark::MissingStatement));
+        let is_uncompared = uncompared.contains(account);
+        row.daily_conservation_marks.extend(is_uncompared.then_some(DailyMark::OpeningNotCompared));
         row
     };
     let accounts = BTreeSet::from_iter(verdicts.keys().chain(&stale_accounts));
@@ -42,6 +45,38 @@ pub fn read_report(
     let filing = index.get_calendar()?.get_filing(date).cloned();
     let statement_currencies = filing.map(|filing| filing.currencies);
     Ok(DayReport { settlement_date: date, status, statement_currencies, verdicts })
+}
+
+/// Returns the accounts whose `verdicts` of `date` pass `daily_conservation` without a mark, although their
+/// previous statement was missing. Only an earlier protocol version gives such a pass.
+fn find_unmarked_openings(
+    index: &Index,
+    network: &Network,
+    date: SettlementDate,
+    verdicts: &BTreeMap<Account, IndexedVerdict>,
+) -> io::Result<BTreeSet<Account>> {
+    let mut passes = verdicts.clone();
+    passes.retain(|_, it| {
+        it.verdict.conservation == Some(true)
+            && !it.verdict.unverified.covers(DailyRule::Conservation)
+            && !network.get_version_at(it.last_position).config().marks_uncompared_openings
+    });
+    let mut accounts = BTreeSet::new();
+    for &earlier_date in index.get_calendar()?.phases.range(..date).rev().map(|(date, _)| date) {
+        if passes.is_empty() {
+            break;
+        }
+        let missing = index.get_missing_statements(earlier_date)?;
+        for (account, earlier) in index.get_day(earlier_date)?.1 {
+            if earlier.verdict.conservation.is_some()
+                && passes.get(&account).is_some_and(|it| earlier.checkpoint < it.checkpoint)
+            {
+                passes.remove(&account);
+                accounts.extend(missing.get(&account));
+            }
+        }
+    }
+    Ok(accounts)
 }
 
 /// A page ends with the checkpoint at which it has read [`MAX_PAGE_LENGTH`] verdicts.

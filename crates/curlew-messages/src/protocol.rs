@@ -156,6 +156,8 @@ define_protocol_config! {
     has_policy_per_date: bool = false, V3 => true;
     /// A write-off can cover statements and closed dates, and its census covers undecided rows.
     has_extended_write_offs: bool = false, V3 => true;
+    /// A statement that follows a missing one is marked, since its opening balance is not compared.
+    marks_uncompared_openings: bool = false, V4 => true;
 
     // Resharing.
 

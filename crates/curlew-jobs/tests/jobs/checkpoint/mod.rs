@@ -19,6 +19,7 @@ mod lost_votes;
 mod members;
 mod moved_inputs;
 mod omissions;
+mod opening_balances;
 mod owed_statements;
 mod partial_write_offs;
 mod phases;

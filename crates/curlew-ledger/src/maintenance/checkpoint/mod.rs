@@ -279,6 +279,10 @@ impl Checkpoints {
                 first_total,
                 task.uses_fallback,
             );
+            // The plan can be older than the rule.
+            if context.network.protocol().marks_uncompared_openings {
+                days.mark_uncompared_openings(&mut task.plan);
+            }
             let start = Start {
                 plan: task.plan.clone(),
                 inputs,

@@ -142,6 +142,11 @@ impl Closings {
         }
     }
 
+    /// Whether the account of `group` has final verdicts on an earlier date.
+    pub(super) fn has_earlier_date(&self, group: Group) -> bool {
+        self.0.get(&(group.currency, group.member)).is_some_and(|it| it.first_date < group.date)
+    }
+
     /// The statements whose balances stay in the totals. A checkpoint that starts from older totals
     /// reads their parts from the flows again.
     pub(super) fn list_statements(&self) -> impl Iterator<Item = (StatementId, PartPositions)> {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use curlew_messages::block::PolicyId;
-use curlew_messages::maintenance::checkpoint::{FinalCheck, FlowCount, Plan, StatementId};
+use curlew_messages::maintenance::checkpoint::{
+    FinalCheck, FlowCount, Plan, Predecessor, StatementId,
+};
 use curlew_messages::maintenance::day::{Group, Phase};
 use curlew_rules::{DayStatus, SettlementDate};
 
@@ -167,6 +169,18 @@ impl Days {
             (false, false) => (date, self.get_policy(date, latest_policy).version),
         };
         self.reported_versions = dates.into_iter().map(get_version).collect();
+    }
+
+    /// Marks each statement of `plan` that is evaluated without a predecessor, unless it is of its account's
+    /// first date. No older balance can stand in for a missing one: the account's flows since then are secret.
+    pub(in crate::maintenance) fn mark_uncompared_openings(&self, plan: &mut Plan) {
+        for check in plan.finals.iter_mut().filter(|it| it.revision.is_some() && !it.is_written_off)
+        {
+            if check.predecessor == Predecessor::None && self.closings.has_earlier_date(check.group)
+            {
+                check.predecessor = Predecessor::Forgotten;
+            }
+        }
     }
 
     /// Records that `plan` is stored, and moves the dates that it names to their next phases.

@@ -23,12 +23,13 @@ pub struct StatementId {
 /// What an opening balance is compared with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Predecessor {
-    /// Nothing: no earlier date has final verdicts for the account, or the latest had no statement.
+    /// Nothing: no earlier date has final verdicts for the account, or the rule is not evaluated. Before
+    /// `marks_uncompared_openings`, it also follows a missing statement.
     None,
     /// The closing balance of this statement.
     Statement(StatementId),
-    /// A balance that the totals no longer hold, since several later dates closed first. The
-    /// verdict leaves the comparison out and is marked as unverified.
+    /// A balance that was not filed, or that the totals no longer hold. The verdict leaves the
+    /// comparison out and is marked as unverified.
     Forgotten,
 }
 

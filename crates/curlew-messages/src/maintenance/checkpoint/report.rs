@@ -80,7 +80,7 @@ pub struct DailyVerdict {
     /// balance. It is present exactly when the verdicts are final.
     pub conservation: Option<bool>,
     /// The rules that read an input of the member that was reshared from 4 or 5 holders without a check,
-    /// or whose previous closing balance was no longer held. A failed `daily_conservation` also has it if
+    /// or whose previous closing balance was missing or no longer held. A failed `daily_conservation` also has it if
     /// another sender in its currency and date is marked.
     #[serde(rename = "is_unverified")]
     pub unverified: RuleMarks,

@@ -1,0 +1,117 @@
+//! Only an account's first date passes without a comparison of its opening balance or a mark.
+
+use curlew_api::DailyMark::{self, MissingStatement, OpeningNotCompared, Unverified};
+use curlew_api::Verdict::{self, Fail, Pass};
+use curlew_messages::maintenance::Motion;
+use curlew_messages::maintenance::checkpoint::{DailyRule, RuleMarks};
+use curlew_messages::maintenance::day::Group;
+use curlew_rules::{DayStatus, MemberId, SettlementDate};
+use curlew_sim::Config;
+
+use super::harness::*;
+use crate::support::crash_auditors;
+
+fn get_group(day_offset: u16) -> Group {
+    Group { date: SettlementDate(DATE.0 + day_offset), ..GROUP }
+}
+
+/// Has [`GROUP`]'s member pay 10 on a date, and file a statement if it has an `opening_balance`.
+fn file_day(harness: &mut Harness, day_offset: u16, opening_balance: Option<i128>) {
+    let group = get_group(day_offset);
+    harness.pay([(group, 1, 10)]);
+    let statement = opening_balance.map(|it| harness.create_statement(group, it));
+    harness.state_balances(statement.as_slice());
+}
+
+fn read_conservation(harness: &mut Harness, day_offset: u16) -> (Verdict, Vec<DailyMark>) {
+    let date = get_group(day_offset).date;
+    harness.wait_until(|it| it.simulation.get_day_status(MemberId(2), date) == DayStatus::Closed);
+    let row = harness.simulation.read_day_report(MemberId(2), date).verdicts.remove(0);
+    (row.daily_conservation, row.daily_conservation_marks)
+}
+
+fn run_day(
+    harness: &mut Harness,
+    day_offset: u16,
+    opening_balance: Option<i128>,
+) -> (Verdict, Vec<DailyMark>) {
+    file_day(harness, day_offset, opening_balance);
+    harness.close_day(get_group(day_offset).date);
+    read_conservation(harness, day_offset)
+}
+
+fn assert_certificate_is_marked(harness: &Harness, day_offset: u16) {
+    let group = get_group(day_offset);
+    let report = harness.reports.iter().find(|it| it.closed_date == Some(group.date)).unwrap();
+    let certificate =
+        harness.simulation.create_daily_certificate(report.checkpoint, group).unwrap();
+    assert_eq!(certificate.claims.unverified, RuleMarks::Only(DailyRule::Conservation));
+}
+
+#[test]
+fn statement_after_missing_ones_is_marked_and_is_the_next_predecessor() {
+    let mut harness = Harness::start(create_config(1, 10));
+    let days = [
+        (Some(100), Pass, vec![]),
+        (None, Fail, vec![MissingStatement]),
+        (Some(1_000_080), Pass, vec![Unverified]),
+        (Some(1_000_070), Pass, vec![]),
+        (None, Fail, vec![MissingStatement]),
+        (None, Fail, vec![MissingStatement]),
+        (Some(50), Pass, vec![Unverified]),
+        (Some(41), Fail, vec![]),
+    ];
+    for (day_offset, (opening_balance, verdict, marks)) in (0..).zip(days) {
+        let actual = run_day(&mut harness, day_offset, opening_balance);
+        assert_eq!(actual, (verdict, marks), "day_offset is {day_offset}");
+    }
+    assert_certificate_is_marked(&harness, 2);
+    assert_certificate_is_marked(&harness, 6);
+}
+
+#[test]
+fn first_statement_is_marked_if_the_first_date_had_none() {
+    let mut harness = Harness::start(create_config(1, 10));
+    run_day(&mut harness, 0, None);
+    assert_eq!(run_day(&mut harness, 1, Some(5)), (Pass, vec![Unverified]));
+}
+
+#[test]
+fn dates_without_payments_neither_skip_the_comparison_nor_clear_the_mark() {
+    let mut harness = Harness::start(create_config(1, 10));
+    run_day(&mut harness, 0, Some(100));
+    harness.close_day(get_group(1).date);
+    assert_eq!(run_day(&mut harness, 3, Some(91)), (Fail, vec![]));
+    run_day(&mut harness, 4, None);
+    harness.close_day(get_group(5).date);
+    assert_eq!(run_day(&mut harness, 7, Some(5)), (Pass, vec![Unverified]));
+}
+
+#[test]
+fn skipped_comparison_is_marked_on_either_side_of_the_upgrade() {
+    let mut harness = Harness::start(Config { genesis_version: 3, ..create_config(1, 10) });
+    for (day_offset, opening_balance) in (0..).zip([Some(100), None, Some(7), Some(-3), None]) {
+        run_day(&mut harness, day_offset, opening_balance);
+    }
+    harness.simulation.activate_latest_version();
+    assert_eq!(run_day(&mut harness, 5, Some(7)), (Pass, vec![Unverified]));
+    assert_certificate_is_marked(&harness, 5);
+    let marks = [0, 2, 3].map(|day_offset| read_conservation(&mut harness, day_offset).1);
+    assert_eq!(marks, [vec![], vec![OpeningNotCompared], vec![]]);
+}
+
+#[test]
+fn close_that_was_planned_before_the_upgrade_is_marked() {
+    let mut harness = Harness::start(Config { genesis_version: 3, ..create_config(1, 10) });
+    run_day(&mut harness, 0, None);
+    file_day(&mut harness, 1, Some(7));
+    harness.wait_until(|it| it.simulation.batches().values().all(|batch| batch.is_settled));
+    let auditors = Vec::from_iter(harness.simulation.network().auditors());
+    let outage = crash_auditors(&mut harness.simulation, &auditors);
+    harness.simulation.approve_motion(&Motion::CloseDay(get_group(1).date));
+    harness.wait_until(|it| it.simulation.get_status().checkpoints.attempt_count > 0);
+    harness.simulation.activate_latest_version();
+    harness.wait_until(|it| it.simulation.get_status().checkpoints.attempt_count > 1);
+    harness.simulation.end_fault(outage);
+    assert_eq!(read_conservation(&mut harness, 1), (Pass, vec![Unverified]));
+}
