@@ -186,6 +186,17 @@ tests:
               summary: 'At faulty, daily_exposure is stale, so a breach may not show. "curlew status" has the cause.'
   - interval: 1m
     input_series:
+      - { series: 'curlew_unconfirmed_clock_step{instance="normal"}', values: 0x40 }
+      - { series: 'curlew_unconfirmed_clock_step{instance="faulty"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: CurlewClockStepUnconfirmed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: faulty }
+            exp_annotations:
+              summary: 'The attested time has stepped by over a day, and cuts off no date. Correct the clocks, or run "curlew day confirm".'
+  - interval: 1m
+    input_series:
       - { series: 'curlew_lost_transactions{instance="normal"}', values: 0x40 }
       - { series: 'curlew_lost_transactions{instance="faulty"}', values: 1x40 }
     alert_rule_test:

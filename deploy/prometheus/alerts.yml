@@ -98,6 +98,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'At {{ $labels.instance }}, daily_exposure is stale, so a breach may not show. "curlew status" has the cause.'
+      - alert: CurlewClockStepUnconfirmed
+        expr: curlew_unconfirmed_clock_step > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: 'The attested time has stepped by over a day, and cuts off no date. Correct the clocks, or run "curlew day confirm".'
       - alert: CurlewWriteOffNeeded
         expr: curlew_lost_transactions > 0
         for: 1m

@@ -68,7 +68,9 @@ impl State {
                     self.maintenance.upgrade_checkpoint_interval();
                 }
             }
-            ProtocolVersion::V4 => {}
+            ProtocolVersion::V4 => {
+                self.maintenance.start_clock_offset(network, self.now);
+            }
         }
     }
 }

@@ -58,6 +58,7 @@ pub(crate) enum Subject {
     ReauditCancellation(ReauditRule, u64),
     /// A motion that no command creates, by its hash.
     Other(Digest),
+    CurrentDate(SettlementDate),
 }
 
 /// The hash of a value for each of some subjects.

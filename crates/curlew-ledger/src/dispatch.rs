@@ -103,11 +103,13 @@ impl Ledger {
             EntryBody::Post(post) => maintenance.posts.push(post),
             EntryBody::ApprovalRequest(request) => match &request.proposal {
                 _ if !protocol.has_approval_requests => {}
+                Proposal::Motion(motion) if !motion.is_supported(protocol) => {}
                 Proposal::Motion(_) => maintenance.requests.push(request),
                 Proposal::Policy(parts) => {
                     state.governance.apply_request(network, state.now, &request, parts);
                 }
             },
+            EntryBody::Approval(approval) if !approval.motion.is_supported(protocol) => {}
             EntryBody::Approval(approval) if protocol.has_approval_requests => {
                 maintenance.requests.push(approval.into());
             }

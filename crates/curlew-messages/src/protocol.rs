@@ -150,6 +150,8 @@ define_protocol_config! {
     census_interval_ms: u64 = 10_000;
     /// `ClockReading` entries attest the time.
     has_clock_readings: bool = false, V3 => true;
+    /// A step of the attested time of over a day cuts off no date until it is confirmed.
+    confirms_clock_steps: bool = false, V4 => true;
     /// Dates close in ascending order.
     closes_dates_in_order: bool = false, V3 => true;
     /// A date that is cut off keeps its policy, and the open dates get verdicts under the current one.

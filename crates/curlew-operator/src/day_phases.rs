@@ -26,6 +26,11 @@ impl<C: Cluster> Operators<C> {
         self.approve_motion(Motion::CutOffDay(date)).await.map(drop)
     }
 
+    /// States that today is `date`, and returns when a quorum has.
+    pub async fn confirm_date(&mut self, date: SettlementDate) -> anyhow::Result<()> {
+        self.approve_motion(Motion::ConfirmDate(date)).await.map(drop)
+    }
+
     /// Waits until the totals of `date`, which is cut off, are fixed, and returns its status. On a
     /// local cluster, every running gateway then takes its statements.
     pub async fn wait_for_totals(&mut self, date: SettlementDate) -> anyhow::Result<DayStatus> {

@@ -128,6 +128,11 @@ impl Maintenance {
         self.services.days.estimate_time(network, now_ms)
     }
 
+    /// Converts the state of a protocol version without clock steps.
+    pub(crate) fn start_clock_offset(&mut self, network: &Network, now: crate::Instant) {
+        self.services.days.start_clock_offset(network, now);
+    }
+
     pub(crate) fn has_pending_deadline(&self) -> bool {
         !self.jobs.is_empty()
             || self.services.write_offs.is_repeating_census()

@@ -61,6 +61,7 @@ impl Services {
         };
         match motion {
             Motion::Refresh => Ok(Some(self.resharing.refresh(context).0)),
+            Motion::ConfirmDate(date) => self.days.confirm_date(date).map(|()| None),
             Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
             Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
             Motion::ChangeSchedule(settings) => {

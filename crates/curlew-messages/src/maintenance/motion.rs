@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
 use crate::genesis::Member;
+use crate::protocol::ProtocolConfig;
 use crate::roster::RosterChanges;
 use crate::{FirmId, codec};
 
@@ -68,9 +69,16 @@ pub enum Motion {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_WRITE_OFF_COUNT, _, _>")]
         Vec<LostTransaction>,
     ),
+    /// States that today is this date, and so confirms a step of the attested time to it.
+    ConfirmDate(SettlementDate),
 }
 
 impl Motion {
+    /// Whether `protocol` has this motion. An earlier release ignores the approval of any other.
+    pub fn is_supported(&self, protocol: &ProtocolConfig) -> bool {
+        !matches!(self, Self::ConfirmDate(_)) || protocol.confirms_clock_steps
+    }
+
     /// Returns the request, if the motion is for a re-audit.
     pub fn get_reaudit(&self) -> Option<&reaudit::Request> {
         match self {

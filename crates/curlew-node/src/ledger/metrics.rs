@@ -108,6 +108,11 @@ impl LedgerMetrics {
                 checkpoints.attempt_count.into(),
             ),
             (
+                "unconfirmed_clock_step",
+                "1 while a step of the attested time of over a day is not confirmed",
+                status.days.clock_step.is_some().into(),
+            ),
+            (
                 "lost_transactions",
                 "Transactions that block checkpoints until a write-off",
                 blockage.lost.len() as u64,

@@ -36,7 +36,8 @@ pub(super) async fn attest_time(
         let (height, network) = (status.borrow().height, network.borrow().clone());
         let is_due = Instant::now() >= next_attestation_at
             && is_attestation_due(&status.borrow(), firm, time);
-        if !is_due || !network.protocol().has_clock_readings || consensus.get_status().is_behind {
+        // An earlier version would cut off dates for a wrong clock at the upgrade.
+        if !is_due || !network.protocol().confirms_clock_steps || consensus.get_status().is_behind {
             continue;
         }
         let reading = ClockReading { height, attestation: TimeAttestation { firm, time } };

@@ -32,6 +32,8 @@ pub enum DayCommand {
     Exposure(ReportArguments),
     /// Export the certificate of a daily verdict
     Certificate(CertificateArguments),
+    /// Confirm today's date (UTC) after a stop or a clock step of over a day, so that days are cut off on schedule again
+    Confirm(MotionArguments),
 }
 
 #[derive(Args)]
@@ -78,6 +80,10 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
             operators.approve_cut_off(date).await?;
             let status = operators.wait_for_totals(date).await?;
             Ok(print_object(format, &json!({"settlement_date": date, "status": status}))?)
+        }
+        DayCommand::Confirm(MotionArguments { date, operators }) => {
+            operators.connect_operators().await?.confirm_date(date).await?;
+            Ok(print_object(format, &json!({"attested_date": date}))?)
         }
         DayCommand::Close(MotionArguments { date, operators }) => {
             operators.connect_operators().await?.close_day(date).await?;
@@ -148,8 +154,21 @@ pub fn describe_days(status: &DaysStatus) -> serde_json::Value {
             "statement_window_remaining_ms": date.remaining_window_ms,
         })
     });
+    let clock_step = status.clock_step.as_ref().zip(status.attested_time).map(|(step, time)| {
+        json!({
+            "confirmed_date": step.confirmed_time.to_date(),
+            "first_date": step.date_window.as_ref().map(|window| window.start()),
+            "last_date": step.date_window.as_ref().map(|window| window.end()),
+            "remaining_ms": step.remaining_ms,
+            "remedy": format!(
+                "if today is {0} (UTC), run `curlew day confirm {0}`; otherwise correct the clocks of the ledger nodes",
+                time.to_date()
+            ),
+        })
+    });
     json!({
         "attested_date": status.attested_time.map(WallTime::to_date),
+        "clock_step": clock_step,
         "first_date": status.date_window.as_ref().map(|window| window.start()),
         "last_date": status.date_window.as_ref().map(|window| window.end()),
         "dates": dates.collect::<Vec<_>>(),

@@ -91,6 +91,7 @@ pub const OTHER_OPERATOR_COMMANDS: &[&str] = &[
     "gateway rotate-key m03 --public-key KEY",
     "day cut-off DATE",
     "day close DATE",
+    "day confirm DATE",
     "refresh",
     "write-off 1",
 ];

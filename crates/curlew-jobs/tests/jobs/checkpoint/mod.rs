@@ -1,6 +1,7 @@
 //! Checkpoints and days, compared with the plaintext evaluation.
 
 mod authenticators;
+mod clock_steps;
 mod close_order;
 mod comparisons;
 mod corruption;

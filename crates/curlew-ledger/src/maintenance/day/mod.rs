@@ -4,6 +4,7 @@
 mod clock;
 mod close_order;
 mod closings;
+mod date_window;
 mod group;
 mod members;
 mod phases;
@@ -97,6 +98,7 @@ impl Days {
         match subject {
             Subject::DayCutOff(date) => self.calendar.get_phase(date).is_some(),
             Subject::DayClose(date) => self.has_close_request(date),
+            Subject::CurrentDate(date) => self.clock.is_confirmed_date(date),
             _ => false,
         }
     }

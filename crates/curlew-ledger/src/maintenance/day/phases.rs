@@ -1,14 +1,10 @@
 //! Moves dates from their cut-off to their close.
 
 use std::collections::BTreeSet;
-use std::ops::RangeBounds;
 
-use curlew_messages::Network;
 use curlew_messages::block::PolicyId;
 use curlew_messages::maintenance::MaintenanceEvent;
-use curlew_messages::maintenance::day::{
-    ClockReading, DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, WallTime,
-};
+use curlew_messages::maintenance::day::{DateStatus, DayEvent, DaysStatus, Filing, Group, Phase};
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
@@ -38,23 +34,6 @@ pub(super) struct Progress {
 }
 
 impl Days {
-    pub(in crate::maintenance) fn apply_attestation(
-        &mut self,
-        context: &Context<'_>,
-        reading: ClockReading,
-    ) {
-        self.is_replaying_version_1 = false;
-        self.clock.apply_attestation(context.network, reading, context.now);
-    }
-
-    pub(in crate::maintenance) fn estimate_time(
-        &self,
-        network: &Network,
-        now_ms: u64,
-    ) -> Option<WallTime> {
-        self.clock.estimate_time(network, now_ms)
-    }
-
     /// Bars the payments of `date` and requests its totals, unless that has been done.
     pub(in crate::maintenance) fn cut_off_date(
         &mut self,
@@ -84,7 +63,8 @@ impl Days {
     }
 
     fn check_cut_off_date(&self, date: SettlementDate) -> Result<(), String> {
-        let tomorrow = self.clock.time.map(|it| SettlementDate(it.to_date().0.saturating_add(1)));
+        let latest_time = self.clock.time.max(self.clock.get_step_time());
+        let tomorrow = latest_time.map(|it| SettlementDate(it.to_date().0.saturating_add(1)));
         match tomorrow.filter(|&tomorrow| date > tomorrow) {
             Some(tomorrow) => {
                 Err(format!("the date is {date}, expected {tomorrow} (tomorrow) or earlier"))
@@ -152,10 +132,7 @@ impl Days {
         if context.network.protocol().has_extended_write_offs {
             self.written_off.announce_revisions(context);
         }
-        if let Some(time) = self.clock.time {
-            self.move_window(context, time.to_date());
-            self.apply_scheduled_cut_off(context, time);
-        }
+        self.follow_clock(context);
         if self.has_total_close_order {
             self.cut_off_preceding_dates(context);
             let policy = context.policy.filter(|_| !has_new_member);
@@ -212,7 +189,8 @@ impl Days {
         };
         DaysStatus {
             windows: self.windows,
-            attested_time: self.clock.time,
+            attested_time: self.clock.get_attested_time(),
+            clock_step: self.describe_step(main_path.now),
             estimated_time: self.estimate_time(main_path.network, main_path.now.time_ms),
             clock_times: self
                 .clock
@@ -226,41 +204,6 @@ impl Days {
     /// The dates that have transactions or are cut off, and lack final verdicts.
     pub(super) fn list_active_dates(&self) -> BTreeSet<SettlementDate> {
         self.list_dates().into_iter().chain(self.progress.keys().copied()).collect()
-    }
-
-    /// A date that precedes the first window never leaves one. It closes by a motion or by the
-    /// scheduled cut-off, so an upgrade gives no final verdicts that nobody has asked for.
-    fn move_window(&mut self, context: &mut Context<'_>, today: SettlementDate) {
-        let window = self.windows.unwrap_or_default().get_date_window(today);
-        match &self.calendar.window {
-            Some(previous) if *previous == window => return,
-            Some(previous) => self.close_active_dates(context, *previous.start()..*window.start()),
-            None => {}
-        }
-        self.emit_event(context, DayEvent::WindowMoved(window));
-    }
-
-    fn apply_scheduled_cut_off(&mut self, context: &mut Context<'_>, time: WallTime) {
-        let date = context.schedule.find_cut_off_date(time);
-        if let Some(date) = date.filter(|_| self.has_total_close_order) {
-            // The close of a later date can have cut these off.
-            self.progress.range_mut(..=date).for_each(|(_, it)| it.is_close_requested = true);
-        }
-        if let Some(date) = date.filter(|_| date > self.calendar.cut_off_date) {
-            self.close_active_dates(context, ..date);
-            self.start_close(context, date);
-            self.emit_event(context, DayEvent::CutOff(date));
-        }
-    }
-
-    fn close_active_dates(
-        &mut self,
-        context: &mut Context<'_>,
-        past_dates: impl RangeBounds<SettlementDate>,
-    ) {
-        for date in self.list_active_dates().into_iter().filter(|it| past_dates.contains(it)) {
-            self.start_close(context, date);
-        }
     }
 
     fn is_filing_over(&self, main_path: &MainPath<'_>, date: SettlementDate) -> bool {

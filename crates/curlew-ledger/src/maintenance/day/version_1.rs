@@ -75,7 +75,7 @@ impl From<Days> for super::Days {
             is_replaying_version_1: true,
             groups: old.groups.into_iter().map(|(group, state)| (group, state.into())).collect(),
             group_counts: old.group_counts,
-            calendar: Calendar { cut_off_date: old.cut_off_date, window: None, phases },
+            calendar: Calendar { cut_off_date: old.cut_off_date, phases, ..Calendar::default() },
             closings,
             ..Self::default()
         };

@@ -145,6 +145,10 @@ impl StateView<'_> {
                 let is_in_force = RosterChange::RemoveMember(member).is_in_force(network);
                 keep(Item::new(Subject::MemberDeparture(member), &(), is_in_force));
             }
+            &mut Motion::ConfirmDate(date) => {
+                let subject = Subject::CurrentDate(date);
+                keep(Item::new(subject, &(), services.days.is_in_force(subject)));
+            }
             &mut Motion::CutOffDay(date) => {
                 keep(create_final_item(Subject::DayCutOff(date), digest));
             }

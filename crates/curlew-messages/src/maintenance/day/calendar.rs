@@ -8,7 +8,8 @@ pub use curlew_rules::BarReason;
 use curlew_rules::{Currency, DayStatus, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Stored;
+use crate::ProtocolVersion;
+use crate::codec::{self, DecodeError, Stored};
 
 /// A change of the transactions that dates admit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum DayEvent {
     TotalsFixed(SettlementDate, Filing),
     /// Only these dates admit payments from now on.
     WindowMoved(RangeInclusive<SettlementDate>),
+    /// Replaces [`Calendar::step_window`].
+    StepWindowMoved(Option<RangeInclusive<SettlementDate>>),
 }
 
 /// The statements that a date with fixed totals expects.
@@ -60,6 +63,10 @@ pub struct Calendar {
     pub window: Option<RangeInclusive<SettlementDate>>,
     /// The phase of each date that has been cut off.
     pub phases: BTreeMap<SettlementDate, Phase>,
+    /// While a step of the attested time is unconfirmed, the window around the new time. It admits payments
+    /// beside `window`, since the ledger cannot tell which of the two times is right.
+    #[serde(with = "codec::since_v4")]
+    pub step_window: Option<RangeInclusive<SettlementDate>>,
 }
 
 impl Calendar {
@@ -68,6 +75,7 @@ impl Calendar {
         let (date, phase) = match *event {
             DayEvent::CutOff(date) => return self.cut_off_date = Some(date),
             DayEvent::WindowMoved(ref window) => return self.window = Some(window.clone()),
+            DayEvent::StepWindowMoved(ref window) => return self.step_window = window.clone(),
             DayEvent::PaymentsBarred(date) => (date, Phase::CutOff),
             DayEvent::TotalsFixed(date, ref filing) => (date, Phase::TotalsFixed(filing.clone())),
             // Release 0.1.0 began a close with this event, before any totals were fixed.
@@ -100,6 +108,9 @@ impl Calendar {
             Some(Phase::Closing) => DayStatus::Closing,
             Some(Phase::Closed) => DayStatus::Closed,
             None if self.window.as_ref().is_none_or(|it| it.contains(&date)) => DayStatus::Open,
+            None if self.step_window.as_ref().is_some_and(|it| it.contains(&date)) => {
+                DayStatus::Open
+            }
             None => DayStatus::OutsideWindow,
         }
     }
@@ -121,5 +132,17 @@ impl Calendar {
 }
 
 impl Stored<'_> for Calendar {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    /// Segments hold this record, and those of earlier blocks must keep their bytes.
+    fn to_stored(&self) -> Vec<u8> {
+        match self.step_window {
+            Some(_) => codec::append(self, vec![Self::FORMAT_VERSION]),
+            None => codec::with_fields_of(ProtocolVersion::V3, || codec::append(self, vec![1])),
+        }
+    }
+
+    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
+        (version == 1).then(|| codec::with_fields_of(ProtocolVersion::V3, || codec::decode(record)))
+    }
 }

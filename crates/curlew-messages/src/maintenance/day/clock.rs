@@ -35,7 +35,8 @@ impl From<TimeAttestation> for ClockReading {
 pub struct WallTime(pub u64);
 
 impl WallTime {
-    const SECONDS_PER_DAY: u64 = 24 * 3600;
+    /// The length of a date.
+    pub const SECONDS_PER_DAY: u64 = 24 * 3600;
 
     /// Returns the time that is `minutes` after 00:00 UTC of `date`.
     pub fn from_date(date: SettlementDate, minutes: u64) -> Self {

@@ -8,4 +8,4 @@ mod phases;
 pub use self::calendar::{BarReason, Calendar, DayEvent, Filing, Phase};
 pub use self::clock::{ClockReading, TimeAttestation, WallTime};
 pub use self::group::{Group, PartPositions};
-pub use self::phases::{DateStatus, DaysStatus};
+pub use self::phases::{ClockStep, DateStatus, DaysStatus};

@@ -17,14 +17,27 @@ pub struct DaysStatus {
     pub windows: Option<DayWindows>,
     /// The time that a quorum of ledger nodes attested last.
     pub attested_time: Option<WallTime>,
+    /// Present while `attested_time` has made a step that is not confirmed.
+    pub clock_step: Option<ClockStep>,
     /// The time that the last block gives its transactions.
     pub estimated_time: Option<WallTime>,
     /// Each firm's attested time, advanced to the last block.
     pub clock_times: BTreeMap<FirmId, WallTime>,
-    /// The dates around the attested time that admit payments until their cut-off.
+    /// The dates around the confirmed time that admit payments until their cut-off.
     pub date_window: Option<RangeInclusive<SettlementDate>>,
     /// The dates that have transactions or are cut off, and lack final verdicts, in ascending order.
     pub dates: Vec<DateStatus>,
+}
+
+/// A step of the attested time of over a day. No date is cut off by the time until it is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStep {
+    /// The attested time before the step.
+    pub confirmed_time: WallTime,
+    /// The ledger time until the step confirms itself.
+    pub remaining_ms: u64,
+    /// The dates around the new time, which admit payments too.
+    pub date_window: Option<RangeInclusive<SettlementDate>>,
 }
 
 impl DaysStatus {

@@ -25,6 +25,7 @@ impl Motion {
             Self::SetSchedule(schedule) => describe_settings(&schedule.list_settings()),
             Self::ChangeSchedule(settings) => describe_settings(settings),
             Self::CloseDay(date) => format!("close day {date}"),
+            Self::ConfirmDate(date) => format!("confirm that today is {date}"),
             Self::CutOffDay(date) => format!("cut off day {date}"),
             Self::ChangeRoster(changes) => {
                 changes.0.iter().map(|change| describe_roster_change(network, change)).join("; ")
