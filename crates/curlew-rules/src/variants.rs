@@ -120,6 +120,19 @@ pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
         .then(|| ScreeningKey::for_embedded_bic(institution))
 }
 
+/// Whether `text` has an IBAN, an LEI, a wallet, or a BIC that a digit, `XXX` or a label tells from a word.
+pub fn contains_identifier(text: &str) -> bool {
+    // Other text makes a whole identifier an embedded one.
+    let text = format!("{} A", unify_characters(text).to_ascii_uppercase());
+    let Embedded { keys, candidates, .. } = Embedded::find(&text);
+    let has_label = ["BIC", "SWIFT"].iter().any(|label| {
+        text.split(|character: char| !character.is_alphanumeric()).any(|word| word == *label)
+    });
+    !keys.is_empty()
+        || !identifiers::find_all_bics(&text).is_empty()
+        || (has_label && !candidates.is_empty())
+}
+
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.
 fn list_encodings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
     std::iter::once(text.into()).chain(Some(unify_characters(text)).filter(|it| it != text))

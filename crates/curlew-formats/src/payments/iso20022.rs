@@ -148,8 +148,12 @@ impl<'a> IsoPayments<'a> {
             }
             let (mut record, mut origin) =
                 self.convert_transaction(header, &transaction, totals, ids)?;
-            if let Some(identified) = uetr_ids.identify_record(&transaction, &record) {
-                origin.former_records.insert(0, std::mem::replace(&mut record, identified));
+            // Release 0.3.0 read the transaction without these lines, and with the id of its message.
+            let extended = parties::add_identifier_lines([&transaction, header], &record);
+            let identified =
+                uetr_ids.identify_record(&transaction, extended.as_ref().unwrap_or(&record));
+            if let Some(current) = identified.or(extended) {
+                origin.former_records.insert(0, std::mem::replace(&mut record, current));
             }
             if payment_error.is_none() {
                 match record.parse_fields() {

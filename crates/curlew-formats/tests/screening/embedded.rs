@@ -104,6 +104,28 @@ fn grouped_identifier_matches_beside_other_text() {
 }
 
 #[test]
+fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
+    let read_message = |line: &str| {
+        let address = format!("Plover Ltd</Nm><PstlAdr><AdrLine>{line}</AdrLine></PstlAdr>");
+        let text = include_str!("../fixtures/pacs008.xml").replace("Plover Ltd</Nm>", &address);
+        crate::read_payment(&text).unwrap().validate().unwrap().screening_keys
+    };
+    let lines = CHECKED_IDENTIFIERS
+        .iter()
+        .flat_map(|it| [(*it, it.to_string()), (it, format!("Acct {it} EUR"))]);
+    let bic_lines =
+        [("SHRKGB2L", "via shrkgb2l"), ("XEVLFRPP", "BIC: XEVLFRPP"), ("XEVLFRPP", "XEVLFRPPXXX")];
+    for (identifier, line) in lines.chain(bic_lines.map(|(bic, line)| (bic, line.into()))) {
+        let (list, keys) = (read_list(identifier).unwrap(), read_message(&line));
+        assert!(
+            keys.iter().chain(keys.candidates()).any(|key| list.keys().contains(key)),
+            "{line}"
+        );
+    }
+    assert!(read_message("12 CAMPBELL STREET, INTERNATIONAL PARK") == read_message("Quay 1"));
+}
+
+#[test]
 fn reaudit_finds_an_identifier_that_is_listed_later() {
     let empty_policy = build_policy(&read_list("# Nobody").unwrap());
     for identifier in BICS.iter().chain(&CHECKED_IDENTIFIERS) {

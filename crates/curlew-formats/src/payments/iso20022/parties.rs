@@ -4,7 +4,8 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
+    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, contains_identifier, is_incomplete_name,
+    is_placeholder,
 };
 use regex::Regex;
 
@@ -53,6 +54,23 @@ pub(super) fn collect_parties(
         Ok(()) => (record, former_record),
         Err(_) => (assign_fields(header, transaction, true), former_record),
     }
+}
+
+/// Returns `record` with the further address lines that have an identifier, if there are any.
+pub(super) fn add_identifier_lines(
+    roots: [&Element; 2],
+    record: &PaymentRecord,
+) -> Option<PaymentRecord> {
+    let mut lines = collect_address_lines(roots, |party| {
+        let address = party.find("PstlAdr").or(party.find("Adr"));
+        let lines = address.map(read_address_lines).unwrap_or_default().into_iter();
+        lines.filter(|line| contains_identifier(line)).map(str::to_owned).collect()
+    });
+    lines.retain(|line| !record.address_lines.contains(line));
+    (!lines.is_empty()).then(|| PaymentRecord {
+        address_lines: [record.address_lines.clone(), lines].concat(),
+        ..record.clone()
+    })
 }
 
 /// Makes `record` also screen the values that only `second`, its reading in another encoding, has.
