@@ -18,7 +18,7 @@ type Key = (String, String);
 /// The payments of a file that an earlier release has accepted in another form.
 #[derive(Default)]
 pub(super) struct FormerIds {
-    /// For releases up to 0.2.0, by former id: the current id of the payment that keeps the former one, and
+    /// By former id: the current id of the payment that keeps the former one, and
     /// the index of its former record.
     owners: HashMap<Key, (String, usize)>,
     /// The accepted ids that release 0.3.0 derived from the message of a transaction with a UETR.
@@ -59,8 +59,10 @@ struct Candidate {
     current_id: String,
     /// The id that release 0.3.0 derived.
     message_id: String,
-    /// Whether `former_record` is that of release 0.3.0, which differs only in its id and references.
+    /// Whether `former_record` is that of release 0.3.0, which has the id of its message.
     is_message_record: bool,
+    /// Whether it is that of release 0.3.0 with the same id, which lacks some address lines.
+    lacks_address_lines: bool,
     /// The index of `former_record` among those of the payment.
     index: usize,
     former_record: PaymentRecord,
@@ -93,7 +95,7 @@ impl PaymentFile {
         // The next read reports an error in the file.
         while let Some(Ok(payments)) = chunks.recv().await {
             let candidates = (payments.into_iter().flat_map(list_candidates))
-                .filter(|candidate| candidate.is_message_record || has_older_payments);
+                .filter(|it| it.is_message_record || it.lacks_address_lines || has_older_payments);
             let candidates = candidates.filter(|candidate| {
                 let member = gateways.members().get_id(&candidate.former_record.member);
                 member.is_some_and(|member| gateways.get_client(member).is_ok())
@@ -151,6 +153,9 @@ fn list_candidates(((_, record), origin): LocatedPayment) -> impl Iterator<Item 
         current_id: record.payment_id.clone(),
         message_id: message_id.clone(),
         is_message_record: has_message_record && index == 0,
+        lacks_address_lines: former_record.payment_id == record.payment_id
+            && !record.message_references.is_empty()
+            && former_record.message_references == record.message_references,
         index,
         has_equivalent_id: former_record.member == record.member
             && former_record.payment_id == message_id.replace("%2F", "/"),
@@ -180,17 +185,21 @@ async fn check_candidates(
         look_up_ids(&third_ids)
     )?;
     let mut third_lookups = third_lookups.into_iter();
-    let first_revised_position = client.get_status().await?.first_revised_position;
-    let is_later = |lookup: &Result<PaymentLookup, Problem>| {
+    let status = client.get_status().await?;
+    let is_later = |candidate: &Candidate, lookup: &Result<PaymentLookup, Problem>| {
         let position = lookup.as_ref().ok().and_then(|it| it.result.state.get_position());
-        position.zip(first_revised_position).is_some_and(|(it, first)| it >= first)
+        let first_position = match candidate.lacks_address_lines {
+            true => status.first_uetr_position,
+            false => status.first_revised_position,
+        };
+        position.zip(first_position).is_some_and(|(it, first)| it >= first)
     };
     // Other content under such an id from before the upgrade is a conflict, as it was then.
     let requires_former_id = Vec::from_iter(
         candidates
             .iter()
             .zip(&former_lookups)
-            .map(|(it, former)| it.has_equivalent_id && !is_later(former)),
+            .map(|(it, former)| it.has_equivalent_id && !is_later(it, former)),
     );
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
     let acceptances = lookups.map(|((former, current), candidate)| {
@@ -212,7 +221,7 @@ async fn check_candidates(
             true => is_accepted(former.and_then(require_decision)),
             // Under the same id, a later payment that lacks a field is a conflict.
             false => {
-                let is_later = is_later(&former);
+                let is_later = is_later(candidate, &former);
                 Ok(is_accepted(former)? && !is_later)
             }
         }
