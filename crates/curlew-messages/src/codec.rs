@@ -125,6 +125,17 @@ macro_rules! define_since_module {
                     false => Ok(T::default()),
                 }
             }
+
+            /// For `#[serde(deserialize_with)]` on one field of a variant that the version adds to an
+            /// entry. Inside [`with_fields_of`] an earlier version it fails, like that version's release.
+            pub fn deserialize_variant<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+                source: D,
+            ) -> Result<T, D::Error> {
+                match FIELD_VERSION.get() >= ProtocolVersion::$version {
+                    true => T::deserialize(source),
+                    false => Err(serde::de::Error::custom("the variant is of a later version")),
+                }
+            }
         }
     };
 }

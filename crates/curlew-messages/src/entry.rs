@@ -282,10 +282,12 @@ impl Entry {
 
     /// Decodes and verifies the entries of a block together. An invalid one gives `None`, and so
     /// does one by a retired author, unless it may be the evidence of a receipt, or a vote of a
-    /// verdict that a gateway has served.
+    /// verdict that a gateway has served. A variant of a later protocol version is invalid.
     pub fn authenticate_all(network: &Network, entries: &[Bytes]) -> Vec<Option<EntryBody>> {
+        // Release 0.3.0 decoded its own variants under version 2 as well.
+        let version = network.protocol_version().max(ProtocolVersion::V3);
         let decode = |bytes: &Bytes| {
-            let entry = codec::decode::<Self>(bytes).ok()?;
+            let entry = codec::with_fields_of(version, || codec::decode::<Self>(bytes)).ok()?;
             let is_current = network.is_current(entry.body.author())
                 || entry.body.is_evidence()
                 || matches!(entry.body, EntryBody::RelayedVote(_));

@@ -148,6 +148,7 @@ pub enum RosterChange {
     /// Starts a protocol version with the next block. Only the ledger makes this change.
     StartProtocolVersion {
         /// The version.
+        #[serde(deserialize_with = "codec::since_v4::deserialize_variant")]
         version: ProtocolVersion,
         /// The first position that is ordered under it.
         first_position: u64,

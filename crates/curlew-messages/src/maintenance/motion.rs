@@ -70,7 +70,7 @@ pub enum Motion {
         Vec<LostTransaction>,
     ),
     /// States that today is this date, and so confirms a step of the attested time to it.
-    ConfirmDate(SettlementDate),
+    ConfirmDate(#[serde(deserialize_with = "codec::since_v4::deserialize_variant")] SettlementDate),
 }
 
 impl Motion {
