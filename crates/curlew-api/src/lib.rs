@@ -47,7 +47,7 @@ pub use reaudit::{
     LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,
 };
-pub use statement::{RequestPosition, RequestTime, Revision, StatementQuery, StatementResult};
+pub use statement::{Revision, StatementQuery, StatementResult};
 pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};
 pub use verdict::{
     Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,

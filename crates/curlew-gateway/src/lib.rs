@@ -333,9 +333,9 @@ impl Gateway {
                     Response::Admitted(self.admitter().admit_payments(now_ms, payments, checked))
                 })
             }
-            Request::SubmitStatements(statements, position) if is_sole => self
+            Request::SubmitStatements(statements, as_of) if is_sole => self
                 .admitter()
-                .submit_statements(now_ms, &statements, position)?
+                .submit_statements(now_ms, &statements, as_of)?
                 .map(Response::Admitted),
             Request::FindPayment(id_tag) if is_sole || self.reader().has_verdict(id_tag)? => self
                 .reader()

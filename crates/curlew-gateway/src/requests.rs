@@ -1,7 +1,7 @@
 //! The requests of the member's systems. A sole gateway answers them from its own state, and one of
 //! several [coordinates](crate::replicas) them.
 
-use curlew_api::{PaymentState, RequestPosition};
+use curlew_api::PaymentState;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
@@ -21,8 +21,9 @@ pub enum Request {
     /// that one refused below its [`TaggedPayment::as_of`] starts again. Any other is refused at once if its
     /// date does not admit it.
     SubmitPayments(Vec<TaggedPayment>),
-    /// Admits all of the statements, which differ in currency or date, or none.
-    SubmitStatements(Vec<BalanceStatement>, RequestPosition),
+    /// Admits all of the statements, which differ in currency or date, or none. The number is the
+    /// request's `as_of`.
+    SubmitStatements(Vec<BalanceStatement>, u64),
     /// Looks up the payment with this id tag.
     FindPayment(Tag),
     /// Makes the states in later admissions at least those that any of the member's processes has

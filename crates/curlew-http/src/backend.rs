@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_api::{
     AdviceVerificationQuery, DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview,
     Page, PaymentState, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
-    ReauditSummary, RequestPosition, Revision, Status, TimeRange, TransactionHolders,
+    ReauditSummary, Revision, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
@@ -188,9 +188,6 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// Returns the genesis document of the network.
     fn get_genesis(&self) -> serde_json::Value;
 
-    /// Returns the first position after the last block that the gateway has applied.
-    fn get_next_position(&self) -> u64;
-
     /// Returns a channel that changes when [`Self::list_transactions`] may have changed.
     fn watch_changes(&self) -> watch::Receiver<u64>;
 
@@ -203,12 +200,6 @@ pub trait GatewayBackend: Send + Sync + 'static {
         &self,
         query: RecencyQuery,
     ) -> impl Future<Output = Result<(), BackendError>> + Send;
-
-    /// Whether the gateway has the block that closed `date`. It sends nothing, and only `true` is final.
-    fn is_day_closed(
-        &self,
-        date: SettlementDate,
-    ) -> impl Future<Output = Result<bool, BackendError>> + Send;
 
     /// Whether another gateway process of the member can decide a payment that is pending at this one.
     fn has_replicas(&self) -> bool {
@@ -239,7 +230,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
     fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        position: RequestPosition,
+        as_of: u64,
     ) -> impl Future<Output = Result<(Vec<Revision>, Submission), BackendError>> + Send;
 
     /// Returns the state and the latest re-audit verdicts of each of this member's `payment_ids`.

@@ -4,10 +4,9 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use axum::{Router, middleware};
-use curlew_api::RequestTime;
 use futures::TryFutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -113,18 +112,6 @@ impl ConnectionTrust {
     }
 }
 
-/// Returns the present time, given the ledger's next `position`.
-pub(crate) fn read_request_time(position: u64) -> RequestTime {
-    RequestTime { position, clock_us: UNIX_EPOCH.elapsed().map_or(0, |it| it.as_micros() as u64) }
-}
-
-/// A request extension with a time before the connection's TLS handshake, which precedes every request.
-pub(crate) struct ConnectionPosition {
-    pub earliest: RequestTime,
-    /// Closes the connection once its requests in progress have their responses.
-    pub close_signal: SetOnce<()>,
-}
-
 /// Everything that the connections of one server share.
 pub(crate) struct Endpoint {
     pub router: Router,
@@ -133,8 +120,6 @@ pub(crate) struct Endpoint {
     pub limits: Limits,
     pub metrics: HttpMetrics,
     pub drain_signal: DrainSignal,
-    /// Returns the first [`ConnectionPosition::position`] of a connection.
-    pub get_position: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl Endpoint {
@@ -182,25 +167,18 @@ impl Endpoint {
             return;
         }
         let socket = MeteredSocket::new(socket, self.metrics.clone());
-        let earliest = read_request_time((self.get_position)());
-        let position = Arc::new(ConnectionPosition { earliest, close_signal: SetOnce::new() });
-        let Some(tls) = &self.tls else { return self.serve_requests(socket, position).await };
+        let Some(tls) = &self.tls else { return self.serve_requests(socket).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.get_current().acceptor.accept(socket)).await {
-            Ok(Ok(stream)) => self.serve_requests(stream, position).await,
+            Ok(Ok(stream)) => self.serve_requests(stream).await,
             _ => drop(self.metrics.handshake_failures.inc()),
         }
     }
 
-    async fn serve_requests(
-        &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        position: Arc<ConnectionPosition>,
-    ) {
+    async fn serve_requests(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let trust = ConnectionTrust::default();
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(trust.clone());
-            request.extensions_mut().insert(position.clone());
             let responses = self.metrics.responses.clone();
             router.call(request).inspect_ok(move |response| {
                 responses.get_or_create(&[("status", response.status().as_u16())]).inc();
@@ -225,10 +203,6 @@ impl Endpoint {
                 timeout(SHUTDOWN_TIMEOUT, connection).await.unwrap_or(Ok(()))
             }
             () = wait_for_drain => {
-                connection.as_mut().graceful_shutdown();
-                connection.await
-            }
-            _ = position.close_signal.wait() => {
                 connection.as_mut().graceful_shutdown();
                 connection.await
             }

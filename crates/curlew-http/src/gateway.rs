@@ -65,10 +65,7 @@ pub async fn serve<B: GatewayBackend>(
         .route("/openapi.json", get(openapi::get_description))
         .merge(monitoring::build_router(check_readiness, encode_metrics));
     let (router, drain_signal) = (web_page::add_fallbacks(router), gateway.drain_signal.clone());
-    let backend = gateway.backend.clone();
-    let get_position = Box::new(move || backend.get_next_position());
-    let endpoint =
-        Endpoint { router, tls: Some(credentials), limits, metrics, drain_signal, get_position };
+    let endpoint = Endpoint { router, tls: Some(credentials), limits, metrics, drain_signal };
     let mut server = endpoint.start_server(listen_address)?;
     (server.companion, server.requests) = (companion, Some(gateway.requests.clone()));
     Ok(server)

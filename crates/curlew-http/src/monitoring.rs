@@ -37,7 +37,6 @@ pub async fn serve_monitoring(
         limits,
         metrics: HttpMetrics::default(),
         drain_signal: Arc::default(),
-        get_position: Box::new(|| 0),
     }
     .start_server(listen_address)
 }

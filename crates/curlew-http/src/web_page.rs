@@ -85,13 +85,6 @@ pub(crate) fn serve_on_loopback(
     }
     let (router, metrics) = (add_fallbacks(router), HttpMetrics::default());
     let limits = Limits { connection_count: LOOPBACK_CONNECTION_COUNT, ..limits };
-    Endpoint {
-        router,
-        tls: None,
-        limits,
-        metrics,
-        drain_signal: Arc::default(),
-        get_position: Box::new(|| 0),
-    }
-    .start_server(address)
+    Endpoint { router, tls: None, limits, metrics, drain_signal: Arc::default() }
+        .start_server(address)
 }

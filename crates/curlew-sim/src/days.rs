@@ -1,6 +1,6 @@
 //! The members' balance statements, the closing of dates, and the record of daily certificates.
 
-use curlew_api::{DayStatus, RequestPosition, RequestTime, StatementResult};
+use curlew_api::{DayStatus, StatementResult};
 use curlew_gateway::{Rejection, Request, Response};
 use curlew_history::Event as HistoryEvent;
 use curlew_indexer::day_reports::read_exposure_page;
@@ -21,26 +21,20 @@ const CLOSE_TIMEOUT_MS: u64 = 20_000;
 const RETRY_TIMEOUT_MS: u64 = 2000;
 
 impl Simulation {
-    /// Submits `statement` once, and returns its revision and state, or `None` if its gateway does
+    /// Submits `statement` with a fresh `as_of`, and returns its revision and state, or `None` if its gateway does
     /// not admit it now. Submitting it again returns its later state.
     pub fn submit_statement(&mut self, statement: &BalanceStatement) -> Option<StatementResult> {
         let &BalanceStatement { member, currency, settlement_date, .. } = statement;
         let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
-        let mut is_deliberate = false;
-        let (admitted, position) = loop {
+        let admitted = loop {
             let gateway = self.choose_replica(member)?;
-            let position = self.get_replica(gateway).map_or(1, |it| it.next_position());
-            let now = RequestTime { position, clock_us: 1000 * self.now_ms() };
-            let position = RequestPosition::new(is_deliberate.then_some(position), now, now);
-            match self.execute_statement(gateway, statement, position) {
-                Ok(Response::Admitted(admitted)) => {
-                    let needs_as_of = admitted.revisions[0].replaced_by.is_some()
-                        || admitted.states.iter().any(|it| it.get_refusal_reason().is_some());
-                    if !needs_as_of || std::mem::replace(&mut is_deliberate, true) {
-                        break (admitted, position);
-                    }
-                }
-                _ if self.is_replicated(gateway) && self.now_ms() < end_ms => self.run_for(100),
+            let as_of = self.get_replica(gateway).map_or(1, |it| it.next_position());
+            match self.execute_statement(gateway, statement, as_of) {
+                Ok(Response::Admitted(admitted)) => break admitted,
+                _ if self.now_ms() >= end_ms => return None,
+                // The gateway has the ledger assign a further position, which the next request uses.
+                Err(Rejection::AmbiguousStatement(_)) => self.run_for(100),
+                _ if self.is_replicated(gateway) => self.run_for(100),
                 _ => return None,
             }
         };
@@ -49,7 +43,6 @@ impl Simulation {
             settlement_date,
             admitted.revisions[0],
             &admitted.states,
-            position,
         );
         let name = self.network().get_name(NodeId::Gateway(member));
         let balances = [statement.opening_balance, statement.closing_balance];
@@ -66,11 +59,11 @@ impl Simulation {
         &mut self,
         gateway: NodeId,
         statement: &BalanceStatement,
-        position: RequestPosition,
+        as_of: u64,
     ) -> Result<Response, Rejection> {
         let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
         loop {
-            let request = Request::SubmitStatements(vec![*statement], position);
+            let request = Request::SubmitStatements(vec![*statement], as_of);
             match self.execute_request(gateway, request) {
                 Err(Rejection::PositionPending) if self.now_ms() < end_ms => self.run_for(50),
                 result => return result,

@@ -1,7 +1,5 @@
 //! Queues the [placeholders](crate::submission::placeholders) that make the ledger assign a position.
 
-use std::fmt::Debug;
-
 use curlew_messages::shards::Shard;
 use curlew_rules::{Payment, PaymentKeys, SizeClass, TransactionKind};
 
@@ -15,25 +13,16 @@ impl Admitter<'_> {
     /// Has the ledger assign the next position, and returns the rejection of a request for statements
     /// that waits for that.
     pub(crate) fn request_position(&mut self, now_ms: u64) -> Rejection {
-        let placeholder = (!self.submissions.payments.pipeline.has_unordered_payments())
-            .then(|| self.tag_placeholder((self.ledger.nonce.0, self.ledger.next_position())));
-        self.order_placeholders(now_ms, Vec::from_iter(placeholder))
-    }
-
-    /// Queues `placeholders`, and returns the rejection of a request for statements that waits for them.
-    pub(crate) fn order_placeholders(
-        &mut self,
-        now_ms: u64,
-        placeholders: Vec<TaggedPayment>,
-    ) -> Rejection {
         if let Err(reason) = self.ledger.check_admission(now_ms) {
             return Rejection::NotReady(reason);
         } else if !self.ledger.get_writable_shards().contains(Shard::STATEMENTS) {
             return Rejection::NotReady(FOREIGN_SHARD_REASON);
-        } else if self.submissions.pending_count() + placeholders.len() > MAX_PENDING_COUNT {
-            return Rejection::Overloaded;
         }
-        for placeholder in placeholders {
+        if !self.submissions.payments.pipeline.has_unordered_payments() {
+            if self.submissions.pending_count() >= MAX_PENDING_COUNT {
+                return Rejection::Overloaded;
+            }
+            let placeholder = self.tag_placeholder();
             if self.submissions.payments.pipeline.get_content_tag(placeholder.id_tag).is_none() {
                 self.submissions.payments.pipeline.add_payment(now_ms, placeholder);
             }
@@ -41,8 +30,9 @@ impl Admitter<'_> {
         Rejection::PositionPending
     }
 
-    /// Returns a placeholder in the shard of the statements. Its tags are a PRF of `name`.
-    pub(crate) fn tag_placeholder(&self, name: impl Debug) -> TaggedPayment {
+    /// Returns a placeholder in the shard of the statements. Its tags depend on the process and the next position.
+    fn tag_placeholder(&self) -> TaggedPayment {
+        let name = (self.ledger.nonce.0, self.ledger.next_position());
         let payment = Payment {
             kind: TransactionKind::Payment,
             member: self.ledger.member,

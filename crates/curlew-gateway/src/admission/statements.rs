@@ -3,7 +3,7 @@
 //! The tags of a transaction depend on its revision, so the gateway recognizes a repeated statement
 //! like a repeated payment, and stores no balance.
 
-use curlew_api::{RequestPosition, RequestTime, Revision};
+use curlew_api::Revision;
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{BalanceStatement, Currency, DayStatus, SettlementDate};
 
@@ -19,29 +19,25 @@ struct KnownRevision {
     is_equal: bool,
     /// Whether one of them is refused, so that the revision replaces no other.
     is_refused: bool,
-    /// Whether all were ordered below [`RequestPosition::min`].
+    /// Whether all were ordered below the request's `as_of`.
     is_earlier: bool,
     /// Whether a write-off keeps it from counting, and its date still admits a higher one.
     is_written_off: bool,
 }
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
-/// order. A request below `confirmed_position` may precede a repetition of the current one, and so may one
-/// up to the `claim_position` at which this process gained the shard. If the statement `was_early`, such a request may
-/// be a copy of a refused one.
+/// order. A request with an `as_of` up to `confirmed_position` may precede a repetition of the current one,
+/// and so may one up to the `claim_position` at which this process gained the shard.
 fn select_revision(
     index: usize,
     known: &[KnownRevision],
-    request: RequestPosition,
-    confirmed_position: RequestTime,
+    as_of: u64,
+    confirmed_position: u64,
     claim_position: u64,
-    was_early: bool,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
-    // The previous owner may have had a repetition at any time of that position.
-    let claim = RequestTime { position: claim_position, clock_us: u64::MAX };
     let precedes_confirmation =
-        (current.is_some() || was_early) && request.min < confirmed_position.max(claim);
+        current.is_some() && as_of <= confirmed_position.max(claim_position);
     if let Some(&KnownRevision { number, is_earlier, is_refused, is_written_off, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
@@ -50,17 +46,12 @@ fn select_revision(
         let is_reversal = replaced_by.is_some() && is_earlier;
         let is_outdated_attempt = is_refused && is_earlier && precedes_confirmation;
         // Filing written-off balances again is subject to the same ordering as a correction.
-        let needs_new_revision = match request.is_explicit {
-            true => is_reversal || is_outdated_attempt || is_written_off && is_earlier,
-            false => is_written_off && !is_refused && replaced_by.is_none(),
-        };
+        let needs_new_revision = is_reversal || is_outdated_attempt || is_written_off && is_earlier;
         if !needs_new_revision {
             return Ok(Revision { number, replaced_by });
         }
     }
-    if current
-        .is_some_and(|it| !it.is_earlier || request.min.position < confirmed_position.position)
-    {
+    if current.is_some_and(|it| !it.is_earlier || as_of < confirmed_position) {
         return Err(Rejection::OutdatedStatement(index));
     } else if precedes_confirmation {
         return Err(Rejection::AmbiguousStatement(index));
@@ -75,39 +66,28 @@ impl Admitter<'_> {
         &mut self,
         now_ms: u64,
         statements: &[BalanceStatement],
-        request: RequestPosition,
+        as_of: u64,
     ) -> Result<Result<Admission, Rejection>, GatewayError> {
-        if request.max.position > self.ledger.next_position() {
+        // Positions start at 1, and 0 in a `TaggedPayment` stands for no value.
+        let as_of = as_of.max(1);
+        if as_of > self.ledger.next_position() {
             return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         let (mut confirmed_groups, mut ambiguity) = (Vec::new(), None);
-        let mut unordered_refusals = Vec::new();
-        let is_at_end = request.min.position == self.ledger.next_position();
+        let is_at_end = as_of == self.ledger.next_position();
         for (index, statement) in statements.iter().enumerate() {
-            let known = self.compare_with_revisions(statement, request.min.position)?;
+            let known = self.compare_with_revisions(statement, as_of)?;
             let group = (statement.settlement_date, statement.currency);
             let confirmed_position =
                 self.submissions.payments.confirmed_positions.get(&group).copied();
             let claim_position = self.ledger.ownership.first_statement_position;
-            // A request without `as_of` has no identity but its balances, so their refusal is recorded.
-            let refusal = (!request.is_explicit).then(|| {
-                let BalanceStatement { opening_balance, closing_balance, .. } = statement;
-                self.tag_placeholder((group.0.0, group.1.0, opening_balance, closing_balance))
-            });
-            let refusal_attempt =
-                refusal.as_ref().map(|it| self.reader().find_attempt(it)).transpose()?;
-            let refusal_position = refusal_attempt.and_then(|it| Some(it?.ordering?.0));
-            let filing = self.ledger.calendar.get_filing(statement.settlement_date);
-            let was_early = refusal_position
-                .is_some_and(|it| filing.is_some_and(|filing| it < filing.first_position));
             let revision = match select_revision(
                 index,
                 &known,
-                request,
+                as_of,
                 confirmed_position.unwrap_or_default(),
                 claim_position,
-                was_early,
             ) {
                 Ok(revision) => revision,
                 // A client retries this rejection, so that of any other statement takes precedence.
@@ -121,17 +101,15 @@ impl Admitter<'_> {
             let is_early =
                 matches!(status, DayStatus::OutsideWindow | DayStatus::Open | DayStatus::CutOff);
             // The refusal is final only if the totals are fixed at a position above `as_of`.
-            if is_early && request.is_explicit && is_at_end {
+            if is_early && is_at_end {
                 return Ok(Err(self.request_position(now_ms)));
             }
-            unordered_refusals.extend(refusal.filter(|_| is_early && refusal_position.is_none()));
             let current = known.iter().rfind(|it| !it.is_refused).map(|it| it.number);
-            if current == Some(revision.number) || is_early && !request.is_explicit {
+            if current == Some(revision.number) {
                 confirmed_groups.push(group);
             }
             revisions.push(revision);
             let parts = self.tag_statement(statement, revision.number);
-            let as_of = if request.is_explicit { request.min.position } else { 0 };
             transactions.extend(parts.map(|part| TaggedPayment { as_of, ..part }));
         }
         if let Some(rejection) = ambiguity {
@@ -142,29 +120,17 @@ impl Admitter<'_> {
                 self.request_position(now_ms);
             }
             return Ok(Err(rejection));
-        } else if !unordered_refusals.is_empty() {
-            return Ok(Err(self.order_placeholders(now_ms, unordered_refusals)));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
         if admission.is_ok() {
-            // The process that took a request without `as_of` may lag behind this one.
-            let position = if request.is_explicit {
-                request.max.position
-            } else {
-                self.ledger.next_position()
-            };
-            self.record_confirmations(confirmed_groups, RequestTime { position, ..request.max });
+            self.record_confirmations(confirmed_groups, as_of);
         }
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
     }
 
-    /// Records that the member has repeated the current revisions of `groups` at `position`, or was refused as
-    /// early. The ledger does not learn that time.
-    fn record_confirmations(
-        &mut self,
-        groups: Vec<(SettlementDate, Currency)>,
-        position: RequestTime,
-    ) {
+    /// Records that the member has repeated the current revisions of `groups` at `position`. The ledger does
+    /// not learn that.
+    fn record_confirmations(&mut self, groups: Vec<(SettlementDate, Currency)>, position: u64) {
         let confirmed_positions = &mut self.submissions.payments.confirmed_positions;
         let calendar = &self.ledger.calendar;
         for group in groups {

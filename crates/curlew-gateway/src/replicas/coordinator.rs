@@ -132,9 +132,9 @@ impl ReplicaContext<'_> {
                         indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
                     if is_reserving { Call::Reserve(owned) } else { Call::Submit(owned) }
                 }
-                Request::SubmitStatements(statements, position) => {
+                Request::SubmitStatements(statements, as_of) => {
                     let statements = statements.iter().copied().map(WireStatement).collect();
-                    Call::SubmitStatements(statements, *position)
+                    Call::SubmitStatements(statements, *as_of)
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
                 &Request::AcceptAdvice { position, key_tag, transaction } => {

@@ -3,7 +3,7 @@
 //! They carry payments in plaintext, so they travel only on links that both ends authenticate with
 //! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
 
-use curlew_api::{PaymentState, RefusalReason, RequestPosition, Revision};
+use curlew_api::{PaymentState, RefusalReason, Revision};
 use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
@@ -92,7 +92,8 @@ pub(super) enum Call {
     Commit,
     /// Both at once, for a request with one owner.
     Submit(Vec<WirePayment>),
-    SubmitStatements(Vec<WireStatement>, RequestPosition),
+    /// With `as_of`.
+    SubmitStatements(Vec<WireStatement>, u64),
     FindPayment(Tag),
     GrantAdvice {
         position: u64,

@@ -110,11 +110,11 @@ impl ReplicaContext<'_> {
                 let capacity = self.get_capacity();
                 self.admit_forwarded(now_ms, coordinator, unwrap_payments(payments), capacity)?
             }
-            Call::SubmitStatements(statements, position) => {
+            Call::SubmitStatements(statements, as_of) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
                 let admission = self
                     .admitter()
-                    .submit_statements(now_ms, &statements, position)?
+                    .submit_statements(now_ms, &statements, as_of)?
                     .map_err(Denial::from);
                 admission.map(|admission| self.create_reply(coordinator, admission))
             }

@@ -1,6 +1,6 @@
 //! The states of a member's payments, and the changes to publish.
 
-use curlew_api::{PaymentState, RequestTime};
+use curlew_api::PaymentState;
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
@@ -31,8 +31,8 @@ pub(crate) struct Payments {
     pub(crate) pipeline: Pipeline,
     /// Payments of other processes whose verdicts a client waits for, by position.
     pub(crate) watched: HashMap<u64, Tag>,
-    /// By statement, the latest time at which the member may have repeated the current revision, or was refused as early.
-    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
+    /// By statement, the latest `as_of` with which the member has repeated the current revision.
+    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), u64>,
     /// By position, the acceptances of own payments that are reported as pending until they have a verdict or
     /// are [flushed](crate::verdict_durability).
     pub(crate) unreported_acceptances: HashMap<u64, (Tag, PaymentState)>,

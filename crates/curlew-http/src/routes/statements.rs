@@ -1,16 +1,13 @@
 //! Submitting balance statements.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::{Query, Request, State};
-use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use curlew_api::{
-    MAX_STATEMENT_COUNT, PaymentState, PaymentStatus, Problem, ProblemKind, RefusalReason,
-    RequestPosition, StatementQuery, StatementRecord, StatementResult, Wait,
+    MAX_STATEMENT_COUNT, Problem, ProblemKind, RefusalReason, StatementQuery, StatementRecord,
+    StatementResult, Wait,
 };
 use curlew_rules::{BalanceStatement, StatementPart};
 
@@ -18,12 +15,11 @@ use super::payments::{check_own_member, parse_wait_timeout, reject_closed_day};
 use super::progress::Progress;
 use super::totals::compare_with_totals;
 use super::{GatewayState, QueryResult};
-use crate::connection::{ConnectionPosition, read_request_time};
 use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::openapi::{StatementResults, Statements};
 use crate::parsing::{RecordList, parse_records};
-use crate::{ApiConfig, BackendError, GatewayBackend, RecencyQuery, Submission};
+use crate::{ApiConfig, GatewayBackend, RecencyQuery};
 
 /// Submit balance statements
 ///
@@ -43,30 +39,29 @@ use crate::{ApiConfig, BackendError, GatewayBackend, RecencyQuery, Submission};
 pub(crate) async fn submit_statements<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<StatementQuery>,
-    Extension(connection): Extension<Arc<ConnectionPosition>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let version = request.version();
     let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let arrival = read_request_time(gateway.backend.get_next_position());
-    let position = RequestPosition::new(query.as_of, connection.earliest, arrival);
+    let as_of = query.as_of.ok_or_else(|| {
+        let detail = "as_of is missing: read next_position from a GET /v1/status that is not \
+                      incomplete, send it as ?as_of=, and keep that value when you repeat this request";
+        Problem::new(ProblemKind::MalformedRequest, detail).with_field("as_of")
+    })?;
     let admit =
-        || gateway.await_backend(gateway.backend.submit_statements(statements.clone(), position));
-    let mut admission = admit().await;
-    if let Ok((_, Submission { states, .. })) = &admission
-        && needs_recency(&gateway, &statements, states, position).await?
+        || gateway.await_backend(gateway.backend.submit_statements(statements.clone(), as_of));
+    let (mut revisions, mut submission) = admit().await?;
+    // An outdated calendar must refuse no statement.
+    if submission
+        .states
+        .iter()
+        .filter_map(|it| it.get_refusal_reason())
+        .any(RefusalReason::is_early)
     {
         gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-        admission = admit().await;
+        (revisions, submission) = admit().await?;
     }
-    let (revisions, submission) = match admission {
-        Err(BackendError::OutdatedStatement { .. }) if !position.is_explicit => {
-            return Ok(request_new_connection(&connection, version));
-        }
-        result => result?,
-    };
     let (states, checks) = tokio::join!(
         Progress::new(submission, Wait::Accepted, timeout).wait_for_states(),
         tokio::time::timeout(timeout, compare_with_totals(&gateway, &statements)),
@@ -74,75 +69,18 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     let mut results: Vec<_> =
         (statements.iter().zip(revisions).zip(states.chunks(StatementPart::ALL.len())))
             .map(|((statement, revision), parts)| {
-                StatementResult::new(
-                    statement.currency,
-                    statement.settlement_date,
-                    revision,
-                    parts,
-                    position,
-                )
+                StatementResult::new(statement.currency, statement.settlement_date, revision, parts)
             })
             .collect();
     results
         .iter_mut()
         .zip(checks.unwrap_or_default())
         .for_each(|(result, check)| result.check = check.ok());
-    let mut response = if is_array {
-        Json(results).into_response()
-    } else {
-        reject_closed_day(results[0].reason)?;
-        Json(&results[0]).into_response()
-    };
-    if !position.is_explicit {
-        // Only a new connection shows that a correction was sent after this response.
-        close_connection(&connection, version, &mut response);
+    if is_array {
+        return Ok(Json(results).into_response());
     }
-    Ok(response)
-}
-
-/// Whether a block that the gateway lacks could change the admission of `statements`, whose parts have `states`.
-async fn needs_recency<B: GatewayBackend>(
-    gateway: &Gateway<B>,
-    statements: &[BalanceStatement],
-    states: &[PaymentState],
-    position: RequestPosition,
-) -> Result<bool, BackendError> {
-    // An outdated calendar must refuse no statement.
-    if states.iter().filter_map(|it| it.get_refusal_reason()).any(RefusalReason::is_early) {
-        return Ok(true);
-    }
-    // `as_of` is from a complete status, and a replica admits statements only after a read barrier.
-    if position.is_explicit || gateway.backend.has_replicas() {
-        return Ok(false);
-    }
-    // Until its date is closed, an accepted revision may have been written off and need a successor.
-    for (statement, parts) in statements.iter().zip(states.chunks(StatementPart::ALL.len())) {
-        let date = statement.settlement_date;
-        if parts.iter().all(|part| part.get_status() == PaymentStatus::Accepted)
-            && !gateway.await_backend(gateway.backend.is_day_closed(date)).await?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Ends `connection` after `response`.
-fn close_connection(connection: &ConnectionPosition, version: Version, response: &mut Response) {
-    let _ = connection.close_signal.set(());
-    if version < Version::HTTP_2 {
-        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-    }
-}
-
-/// Answers a request without `as_of` that may be older than the current revision. A client that still waits
-/// retries on a new connection, and nobody retries an abandoned request.
-fn request_new_connection(connection: &ConnectionPosition, version: Version) -> Response {
-    let detail = "other balances may have been submitted since this connection opened, or are still \
-                  queued; send the request again";
-    let mut response = ApiError::from(BackendError::Unavailable(detail.into())).into_response();
-    close_connection(connection, version, &mut response);
-    response
+    reject_closed_day(results[0].reason)?;
+    Ok(Json(&results[0]).into_response())
 }
 
 /// Reads and validates the body of `request`.

@@ -126,7 +126,7 @@ async fn stale_gateway_rejects_no_currency_and_calls_no_statement_early() {
     });
     let statement = serde_json::json!(build_statement("EUR"));
     for (target, body, current_status) in
-        [("/v1/payments", payment, 422), ("/v1/statements", statement, 200)]
+        [("/v1/payments", payment, 422), ("/v1/statements?as_of=1", statement, 200)]
     {
         for (is_stale, expected) in [(true, 503), (false, current_status)] {
             fixture.backend.lock_state().is_stale = is_stale;
@@ -136,31 +136,15 @@ async fn stale_gateway_rejects_no_currency_and_calls_no_statement_early() {
 }
 
 #[tokio::test]
-async fn stale_gateway_confirms_no_revision_that_may_be_written_off() {
+async fn statement_without_as_of_gets_400_with_the_remedy() {
     let fixture = Fixture::start().await;
     let statement = serde_json::json!(build_statement("EUR"));
-    fixture.backend.lock_state().is_stale = true;
-    // A new statement needs no proof of recency.
-    let (response, ()) = tokio::join!(fixture.send_post("/v1/statements", &statement), async {
-        fixture.wait_for_requests(1).await;
-        fixture.backend.accept_payments(4);
-    });
-    assert_eq!(read_json::<serde_json::Value>(response).await["status"], "accepted");
-    for case @ (query, is_stale, is_day_closed, expected_status, expected_admission_count) in [
-        ("", true, false, 503, 1),
-        // The second admission follows the proof, so it reflects a write-off.
-        ("", false, false, 200, 2),
-        ("", true, true, 200, 1),
-        ("?as_of=1", true, false, 200, 1),
-    ] {
-        {
-            let state = &mut *fixture.backend.lock_state();
-            (state.is_stale, state.is_day_closed) = (is_stale, is_day_closed);
-            state.request_lengths.clear();
-        }
-        let response = fixture.send_post(&format!("/v1/statements{query}"), &statement).await;
-        assert_eq!(response.status(), expected_status, "{case:?}");
-        let admission_count = fixture.backend.lock_state().request_lengths.len();
-        assert_eq!(admission_count, expected_admission_count, "{case:?}");
+    for body in [serde_json::json!([statement]), statement] {
+        let response = fixture.send_post("/v1/statements?timeout_ms=0", &body).await;
+        assert_eq!(response.status(), 400);
+        let problem = read_problem(response).await;
+        assert_eq!(problem.field.as_deref(), Some("as_of"));
+        assert!(problem.detail.contains("next_position from a GET /v1/status"), "{problem}");
     }
+    assert!(fixture.backend.lock_state().request_lengths.is_empty());
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_api::{
     AdviceVerificationQuery, DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction,
     ListingFilter, Overview, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
-    ReauditSummary, RequestPosition, Revision, TimeRange, TransactionHolders,
+    ReauditSummary, Revision, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
@@ -195,10 +195,6 @@ impl GatewayBackend for Backend {
         serde_json::json!(self.identity.network.genesis())
     }
 
-    fn get_next_position(&self) -> u64 {
-        *self.driver.next_position.borrow()
-    }
-
     fn watch_changes(&self) -> watch::Receiver<u64> {
         self.driver.changes.clone()
     }
@@ -245,13 +241,6 @@ impl GatewayBackend for Backend {
         self.prove_recency(query).await.map(drop)
     }
 
-    async fn is_day_closed(&self, date: SettlementDate) -> Result<bool, BackendError> {
-        self.read_index(
-            move |index| Ok(index.get_calendar()?.get_status(date) == DayStatus::Closed),
-        )
-        .await
-    }
-
     fn has_replicas(&self) -> bool {
         matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
     }
@@ -263,9 +252,9 @@ impl GatewayBackend for Backend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        position: RequestPosition,
+        as_of: u64,
     ) -> Result<(Vec<Revision>, Submission), BackendError> {
-        self.execute_statements(statements, position).await
+        self.execute_statements(statements, as_of).await
     }
 
     async fn get_payments(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_api::{RequestPosition, Revision};
+use curlew_api::Revision;
 use curlew_gateway::recovery::UNRECORDED_VERDICT_REASON;
 use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
 use curlew_http::{BackendError, Submission};
@@ -124,10 +124,10 @@ impl Backend {
     pub(super) async fn execute_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        position: RequestPosition,
+        as_of: u64,
     ) -> Result<(Vec<Revision>, Submission), BackendError> {
         loop {
-            let request = Request::SubmitStatements(statements.clone(), position);
+            let request = Request::SubmitStatements(statements.clone(), as_of);
             match self.await_admission(request).await {
                 Err(Rejection::PositionPending) => tokio::time::sleep(POSITION_POLL_INTERVAL).await,
                 result => return result.map_err(|it| convert_rejection(it, &[])),

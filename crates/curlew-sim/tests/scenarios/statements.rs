@@ -1,8 +1,6 @@
 //! A balance statement takes the main path, and a correction always gets a higher revision.
 
-use curlew_api::{
-    PaymentState, PaymentStatus, RefusalReason, RequestPosition, RequestTime, StatementResult, Wait,
-};
+use curlew_api::{PaymentState, PaymentStatus, RefusalReason, StatementResult, Wait};
 use curlew_gateway::{Admission, Rejection, Request, Response, TaggedPayment};
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody, Tag};
@@ -115,21 +113,12 @@ fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
     assert_clean(simulation);
 }
 
-/// Returns the position of a request that has `as_of`, or else a new connection.
-pub fn locate_request(simulation: &Simulation, as_of: Option<u64>) -> RequestPosition {
-    let now = RequestTime {
-        position: get_next_position(simulation),
-        clock_us: 1000 * simulation.now_ms(),
-    };
-    RequestPosition::new(as_of, now, now)
-}
-
 fn execute_statement(
     simulation: &mut Simulation,
     closing_balance: i128,
-    position: RequestPosition,
+    as_of: u64,
 ) -> Result<Admission, Rejection> {
-    match simulation.execute_statement(GATEWAY, &create_statement(closing_balance), position)? {
+    match simulation.execute_statement(GATEWAY, &create_statement(closing_balance), as_of)? {
         Response::Admitted(admission) => Ok(admission),
         other => panic!("{other:?}"),
     }
@@ -139,24 +128,21 @@ fn execute_statement(
 fn admit_statement(
     simulation: &mut Simulation,
     closing_balance: i128,
-    as_of: Option<u64>,
+    as_of: u64,
 ) -> Result<(u16, Option<u16>), Rejection> {
-    let position = locate_request(simulation, as_of);
-    let revision = execute_statement(simulation, closing_balance, position)?.revisions[0];
+    let revision = execute_statement(simulation, closing_balance, as_of)?.revisions[0];
     Ok((revision.number, revision.replaced_by))
 }
 
 #[test]
 fn delayed_statement_does_not_replace_its_correction() {
     let mut simulation = start_filing();
-    let as_of = Some(get_next_position(&simulation));
+    let as_of = get_next_position(&simulation);
     assert_eq!([1, 2].map(|balance| complete_statement(&mut simulation, balance)), [0, 1]);
-    for as_of in [None, as_of] {
-        assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, Some(1))));
-    }
+    assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, Some(1))));
     assert_eq!(admit_statement(&mut simulation, 3, as_of), Err(Rejection::OutdatedStatement(0)));
 
-    let as_of = Some(get_next_position(&simulation));
+    let as_of = get_next_position(&simulation);
     assert_eq!([1, 2].map(|balance| complete_statement(&mut simulation, balance)), [2, 3]);
     assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((2, Some(3))));
     simulation.run_for(1000);
@@ -168,7 +154,7 @@ fn delayed_statement_does_not_replace_its_correction() {
 fn delayed_statement_does_not_replace_balances_that_were_repeated_after_it() {
     let mut simulation = start_filing();
     complete_statement(&mut simulation, 1);
-    let as_of = Some(get_next_position(&simulation));
+    let as_of = get_next_position(&simulation);
     complete_payment(&mut simulation, MEMBER);
     assert_eq!(complete_statement(&mut simulation, 1), 0);
     assert_eq!(admit_statement(&mut simulation, 2, as_of), Err(Rejection::OutdatedStatement(0)));
@@ -182,22 +168,22 @@ fn delayed_statement_does_not_replace_balances_that_were_repeated_after_it() {
 
 #[test]
 fn delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
-    for (has_as_of, is_erased) in [(false, false), (true, false), (true, true)] {
+    for is_erased in [false, true] {
         let mut simulation = start_filing();
         complete_statement(&mut simulation, 1);
-        let as_of = Some(get_next_position(&simulation));
-        assert_eq!(admit_statement(&mut simulation, 1, as_of.filter(|_| has_as_of)), Ok((0, None)));
+        let as_of = get_next_position(&simulation);
+        assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, None)));
         if is_erased {
             erase_gateway(&mut simulation);
         }
         simulation.run_for(1000);
-        assert_eq!(Some(get_next_position(&simulation)), as_of, "the ledger shows a repetition");
+        assert_eq!(get_next_position(&simulation), as_of, "the ledger shows a repetition");
         assert_eq!(
             admit_statement(&mut simulation, 2, as_of),
             Err(Rejection::AmbiguousStatement(0))
         );
         simulation.run_for(1000);
-        let as_of = Some(get_next_position(&simulation));
+        let as_of = get_next_position(&simulation);
         assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, None)));
         assert_eq!(complete_statement(&mut simulation, 2), 1);
         assert_clean(simulation);
@@ -205,55 +191,28 @@ fn delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
 }
 
 #[test]
-fn statement_without_as_of_on_a_connection_that_precedes_its_correction_is_outdated() {
+fn first_copy_of_a_statement_that_precedes_its_correction_is_outdated() {
     let mut simulation = start_filing();
-    let min = locate_request(&simulation, None).min;
-    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((0, None)));
+    let as_of = get_next_position(&simulation);
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((0, None)));
     // The correction is first queued, and then accepted.
     for _ in 0..2 {
-        let position = RequestPosition { min, ..locate_request(&simulation, None) };
-        let result = execute_statement(&mut simulation, 1, position);
+        let result = admit_statement(&mut simulation, 1, as_of);
         assert_eq!(result, Err(Rejection::OutdatedStatement(0)));
         simulation.run_for(2000);
     }
 }
 
 #[test]
-fn statement_without_as_of_replaces_no_repetition_that_its_gateway_has_forgotten() {
-    let mut simulation = start_filing();
-    assert_eq!(complete_statement(&mut simulation, 1), 0);
-    simulation.run_for(1000);
-    let min = locate_request(&simulation, None).min;
-    assert_eq!(complete_statement(&mut simulation, 1), 0);
-    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
-    simulation.end_fault(crash);
-    simulation.run_for(3000);
-    let position = RequestPosition { min, ..locate_request(&simulation, None) };
-    let result = execute_statement(&mut simulation, 2, position);
-    assert_eq!(result, Err(Rejection::AmbiguousStatement(0)));
-    simulation.run_for(1000);
-    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
-}
-
-#[test]
-#[should_panic(expected = "the delayed statement became a revision")]
-fn known_issue_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_outdated() {
-    let mut simulation = start_filing();
-    // The member has sent the balance 1 before this correction.
-    complete_statement(&mut simulation, 2);
-    let result = admit_statement(&mut simulation, 1, None);
-    assert!(result.is_err(), "the delayed statement became a revision");
-}
-
-#[test]
 fn refused_correction_leaves_the_accepted_statement_its_revision() {
     let mut simulation = start_filing();
     assert_eq!(complete_statement(&mut simulation, 1), 0);
+    complete_payment(&mut simulation, MEMBER);
     drop_deals(&mut simulation);
-    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
+    let as_of = get_next_position(&simulation);
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, None)));
     simulation.run_for(15_000);
-    let position = locate_request(&simulation, None);
-    let repetition = execute_statement(&mut simulation, 2, position).unwrap();
+    let repetition = execute_statement(&mut simulation, 2, as_of).unwrap();
     assert_eq!(repetition.states, [PaymentState::Refused(RefusalReason::TooFewAuditors); 4]);
     let result = simulation.submit_statement(&create_statement(1)).unwrap();
     assert_eq!(
@@ -264,49 +223,26 @@ fn refused_correction_leaves_the_accepted_statement_its_revision() {
 }
 
 #[test]
-fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
-    for has_as_of in [false, true] {
-        let mut simulation = start_simulation(Config::new(0, 7));
-        let position = locate_request(&simulation, has_as_of.then_some(1));
-        let BalanceStatement { currency, settlement_date: date, .. } = create_statement(1);
-        let submit_copy = |simulation: &mut Simulation| {
-            let position = if has_as_of { position } else { locate_request(simulation, None) };
-            let Admission { revisions, states, .. } =
-                execute_statement(simulation, 1, position).unwrap();
-            StatementResult::new(currency, date, revisions[0], &states, position)
-        };
-        let result = submit_copy(&mut simulation);
-        assert_eq!(result.reason, Some(RefusalReason::TotalsNotFixed));
-        assert_eq!(result.is_final, (!has_as_of).then_some(false));
-        // An open batch would hold up every listing.
-        assert!(simulation.run_until(1000, |it| it.batches().values().all(|it| it.is_closed)));
-        simulation.fix_totals(date);
-        erase_gateway(&mut simulation);
-        if !has_as_of {
-            let delayed = execute_statement(&mut simulation, 1, position);
-            assert_eq!(delayed, Err(Rejection::AmbiguousStatement(0)));
-            simulation.run_for(1000);
-        }
-        assert_eq!(submit_copy(&mut simulation) == result, has_as_of);
-        simulation.run_for(2000);
-        assert_eq!(count_accepted(&simulation), if has_as_of { 0 } else { 4 });
-        let as_of = Some(get_next_position(&simulation));
-        assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, None)));
-        simulation.run_for(2000);
-        assert_eq!(count_accepted(&simulation), 4);
-    }
-}
-
-#[test]
-fn refusal_of_an_early_statement_without_as_of_is_final() {
+fn refusal_of_an_early_statement_outlasts_its_reason() {
     let mut simulation = start_simulation(Config::new(0, 7));
-    let position = locate_request(&simulation, None);
-    let states = execute_statement(&mut simulation, 1, position).unwrap().states;
-    assert_eq!(states[0], PaymentState::Refused(RefusalReason::TotalsNotFixed));
-    simulation.fix_totals(create_statement(1).settlement_date);
-    let _ = execute_statement(&mut simulation, 1, position);
+    let BalanceStatement { currency, settlement_date: date, .. } = create_statement(1);
+    let submit_copy = |simulation: &mut Simulation| {
+        let Admission { revisions, states, .. } = execute_statement(simulation, 1, 1).unwrap();
+        StatementResult::new(currency, date, revisions[0], &states)
+    };
+    let result = submit_copy(&mut simulation);
+    assert_eq!(result.reason, Some(RefusalReason::TotalsNotFixed));
+    // An open batch would hold up every listing.
+    assert!(simulation.run_until(1000, |it| it.batches().values().all(|it| it.is_closed)));
+    simulation.fix_totals(date);
+    erase_gateway(&mut simulation);
+    assert_eq!(submit_copy(&mut simulation), result);
     simulation.run_for(2000);
-    assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
+    assert_eq!(count_accepted(&simulation), 0);
+    let as_of = get_next_position(&simulation);
+    assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, None)));
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 4);
 }
 
 #[test]
@@ -317,7 +253,7 @@ fn retry_of_an_interrupted_correction_replaces_no_later_statement() {
     assert_eq!(complete_statement(&mut simulation, 1), 0);
     complete_payment(&mut simulation, MEMBER);
     drop_deals(&mut simulation);
-    let as_of = Some(get_next_position(&simulation));
+    let as_of = get_next_position(&simulation);
     assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, None)));
     simulation.run_for(500);
     let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
@@ -335,65 +271,18 @@ fn retry_of_an_interrupted_correction_replaces_no_later_statement() {
 }
 
 #[test]
-fn early_statement_on_a_later_connection_is_admitted_also_as_a_correction() {
+fn copy_of_an_early_statement_is_not_filed_and_replaces_no_correction() {
     for has_correction in [false, true] {
         let mut simulation = start_simulation(Config::new(0, 7));
-        admit_statement(&mut simulation, 1, None).unwrap();
-        // The client polls the day's status on this connection.
-        let mut min = locate_request(&simulation, None).min;
+        let as_of = get_next_position(&simulation);
+        admit_statement(&mut simulation, 1, as_of).unwrap();
         simulation.fix_totals(create_statement(1).settlement_date);
         if has_correction {
             complete_statement(&mut simulation, 2);
-            erase_gateway(&mut simulation);
-            complete_payment(&mut simulation, MEMBER);
-            min = locate_request(&simulation, None).min;
         }
-        let position = RequestPosition { min, ..locate_request(&simulation, None) };
-        assert_eq!(
-            execute_statement(&mut simulation, 1, position).unwrap().states,
-            [PaymentState::Pending; 4]
-        );
+        let _ = admit_statement(&mut simulation, 1, as_of);
+        simulation.run_for(2000);
+        assert_eq!(count_accepted(&simulation), 4 * usize::from(has_correction));
         assert_eq!(complete_statement(&mut simulation, 1), u16::from(has_correction));
     }
-}
-
-#[test]
-#[should_panic(expected = "a copy of the refused statement is accepted")]
-fn known_issue_early_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_refused() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    admit_statement(&mut simulation, 1, None).unwrap();
-    simulation.fix_totals(create_statement(1).settlement_date);
-    let _ = admit_statement(&mut simulation, 1, None);
-    simulation.run_for(2000);
-    assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
-}
-
-#[test]
-fn copy_of_a_repeated_early_statement_is_rejected_after_a_restart_on_an_idle_ledger() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    admit_statement(&mut simulation, 1, None).unwrap();
-    let position = locate_request(&simulation, None);
-    execute_statement(&mut simulation, 1, position).unwrap();
-    erase_gateway(&mut simulation);
-    simulation.fix_totals(create_statement(1).settlement_date);
-    assert_eq!(
-        execute_statement(&mut simulation, 1, position),
-        Err(Rejection::AmbiguousStatement(0))
-    );
-}
-
-#[test]
-#[should_panic(expected = "a copy of the refused statement replaces its correction")]
-fn known_issue_early_statement_without_as_of_that_a_proxy_sends_again_replaces_no_correction() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    admit_statement(&mut simulation, 1, None).unwrap();
-    simulation.fix_totals(create_statement(1).settlement_date);
-    complete_statement(&mut simulation, 2);
-    let _ = admit_statement(&mut simulation, 1, None);
-    simulation.run_for(2000);
-    assert_eq!(
-        count_accepted(&simulation),
-        4,
-        "a copy of the refused statement replaces its correction"
-    );
 }

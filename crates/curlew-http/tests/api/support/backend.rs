@@ -35,8 +35,6 @@ pub struct State {
     pub outdated_statements: Vec<bool>,
     /// Whether statements are refused as `TotalsNotFixed`.
     pub is_day_open: bool,
-    /// The result of `is_day_closed`.
-    pub is_day_closed: bool,
     /// The payment count of every call of `submit_payments`.
     pub request_lengths: Vec<usize>,
     entries: Vec<Entry>,

@@ -46,16 +46,8 @@ impl GatewayBackend for TestBackend {
         }
     }
 
-    async fn is_day_closed(&self, _: SettlementDate) -> Result<bool, BackendError> {
-        Ok(self.lock_state().is_day_closed)
-    }
-
     fn get_genesis(&self) -> Value {
         json!({"network": "test"})
-    }
-
-    fn get_next_position(&self) -> u64 {
-        1
     }
 
     fn watch_changes(&self) -> watch::Receiver<u64> {
@@ -115,7 +107,7 @@ impl GatewayBackend for TestBackend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        _: curlew_api::RequestPosition,
+        _: u64,
     ) -> Result<(Vec<curlew_api::Revision>, Submission), BackendError> {
         if let Some(is_ambiguous) = self.lock_state().outdated_statements.pop() {
             return Err(BackendError::OutdatedStatement { index: 0, is_ambiguous });

@@ -1,6 +1,6 @@
 //! A member files the balances of a written-off statement again.
 
-use curlew_api::{PaymentStatus, RequestPosition, RequestTime};
+use curlew_api::PaymentStatus;
 use curlew_gateway::{Rejection, Response};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
@@ -20,13 +20,6 @@ const STATED_GROUP: Group = Group { currency: Currency(*b"USD"), ..GROUP };
 /// Its close starts a checkpoint while [`DATE`] admits statements.
 const EARLIER_DATE: SettlementDate = SettlementDate(DATE.0 - 1);
 
-/// Returns the position of a request that has `as_of`, or else a new connection.
-fn locate_request(harness: &Harness, as_of: Option<u64>) -> RequestPosition {
-    let position = get_next_position(harness);
-    let now = RequestTime { position, clock_us: 1000 * harness.simulation.now_ms() };
-    RequestPosition::new(as_of, now, now)
-}
-
 fn get_next_position(harness: &Harness) -> u64 {
     harness.simulation.get_replica(GATEWAY).unwrap().next_position()
 }
@@ -35,9 +28,9 @@ fn get_next_position(harness: &Harness) -> u64 {
 fn admit_statement(
     harness: &mut Harness,
     statement: &BalanceStatement,
-    position: RequestPosition,
+    as_of: u64,
 ) -> Result<(u16, Option<u16>), Rejection> {
-    match harness.simulation.execute_statement(GATEWAY, statement, position)? {
+    match harness.simulation.execute_statement(GATEWAY, statement, as_of)? {
         Response::Admitted(it) => Ok((it.revisions[0].number, it.revisions[0].replaced_by)),
         other => panic!("{other:?}"),
     }
@@ -52,12 +45,11 @@ fn complete_statement(harness: &mut Harness, statement: &BalanceStatement) -> u1
     result.revision
 }
 
-/// Files a statement and writes off its last part. Returns it with the positions of its original request,
-/// without and with `as_of`.
-fn write_off_statement(harness: &mut Harness) -> (BalanceStatement, [RequestPosition; 2]) {
+/// Files a statement and writes off its last part. Returns it with the `as_of` of its original request.
+fn write_off_statement(harness: &mut Harness) -> (BalanceStatement, u64) {
     harness.fix_totals(DATE);
     let statement = harness.create_statement(STATED_GROUP, 5);
-    let requests = [None, Some(get_next_position(harness))].map(|it| locate_request(harness, it));
+    let as_of = get_next_position(harness);
     assert_eq!(complete_statement(harness, &statement), 0);
     let position = harness.simulation.get_status().positions.end - 1;
     erase_shares(harness, position, 4);
@@ -65,7 +57,7 @@ fn write_off_statement(harness: &mut Harness) -> (BalanceStatement, [RequestPosi
     harness.wait_until(|it| it.simulation.get_status().blockage.lost.contains(&position));
     write_off(harness, &[position]).unwrap();
     harness.run_for(1000);
-    (statement, requests)
+    (statement, as_of)
 }
 
 #[track_caller]
@@ -130,17 +122,14 @@ fn balances_in_written_off_totals_get_a_new_revision() {
 #[test]
 fn delayed_copy_of_a_written_off_statement_files_nothing() {
     let mut harness = Harness::start(create_config(0, 8));
-    let (statement, [implicit, explicit]) = write_off_statement(&mut harness);
-    assert_eq!(admit_statement(&mut harness, &statement, explicit), Ok((0, None)));
+    let (statement, as_of) = write_off_statement(&mut harness);
+    assert_eq!(admit_statement(&mut harness, &statement, as_of), Ok((0, None)));
     let outdated = Err(Rejection::OutdatedStatement(0));
-    assert_eq!(admit_statement(&mut harness, &statement, implicit), outdated);
-    let repetition = locate_request(&harness, Some(get_next_position(&harness)));
+    let repetition = get_next_position(&harness);
 
     let correction = harness.create_statement(STATED_GROUP, 6);
     assert_eq!(complete_statement(&mut harness, &correction), 1);
-    for request in [implicit, explicit, locate_request(&harness, None)] {
-        assert_eq!(admit_statement(&mut harness, &statement, request), Ok((0, Some(1))));
-    }
+    assert_eq!(admit_statement(&mut harness, &statement, as_of), Ok((0, Some(1))));
     assert_eq!(admit_statement(&mut harness, &statement, repetition), outdated);
     assert_next_revision_counts(&mut harness, &correction);
 }
@@ -150,9 +139,9 @@ fn written_off_balances_with_a_fresh_as_of_get_one_new_revision() {
     let mut harness = Harness::start(create_config(0, 8));
     let (statement, _) = write_off_statement(&mut harness);
     harness.pay([(Group { date: SettlementDate(DATE.0 + 1), ..GROUP }, 1, 1)]);
-    let request = locate_request(&harness, Some(get_next_position(&harness)));
+    let as_of = get_next_position(&harness);
     for _ in 0..2 {
-        assert_eq!(admit_statement(&mut harness, &statement, request), Ok((1, None)));
+        assert_eq!(admit_statement(&mut harness, &statement, as_of), Ok((1, None)));
         harness.run_for(1000);
     }
     assert_next_revision_counts(&mut harness, &statement);

@@ -6,7 +6,8 @@ use curlew_messages::message::Message;
 use curlew_messages::{AuditorId, codec};
 
 use super::*;
-use crate::statements::{create_statement, locate_request};
+use crate::idempotency::get_next_position;
+use crate::statements::create_statement;
 use crate::witnesses::order_and_stall;
 
 #[test]
@@ -425,10 +426,10 @@ fn concurrent_statements_get_separate_revisions_and_survive_a_takeover() {
     let mut simulation = start_replicas();
     simulation.fix_totals(create_statement(0).settlement_date);
     let stall = simulation.begin_fault(Fault::LedgerStall);
-    let position = locate_request(&simulation, None);
+    let as_of = get_next_position(&simulation);
     let handles = [1, 2].map(|index| {
         let statements = vec![create_statement(index as i128)];
-        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements, position))
+        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements, as_of))
     });
     let revisions = handles.map(|handle| match simulation.wait_for_response(handle) {
         Ok(Response::Admitted(admission)) => Some(admission.revisions[0].number),

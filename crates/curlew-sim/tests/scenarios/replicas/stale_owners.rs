@@ -1,6 +1,6 @@
 //! A process that is partitioned while another takes over its shards neither reports nor files old content.
 
-use curlew_api::{RequestPosition, RequestTime, Revision, Wait};
+use curlew_api::{Revision, Wait};
 use curlew_gateway::TaggedPayment;
 use curlew_messages::shards::Shard;
 
@@ -18,12 +18,8 @@ fn file_statement(
     replica: NodeId,
     closing_balance: i128,
 ) -> Result<Revision, Rejection> {
-    let now = RequestTime {
-        position: read_next_position(simulation, replica),
-        clock_us: 1000 * simulation.now_ms(),
-    };
-    let position = RequestPosition::new(Some(now.position), now, now);
-    match simulation.execute_statement(replica, &create_statement(closing_balance), position)? {
+    let as_of = read_next_position(simulation, replica);
+    match simulation.execute_statement(replica, &create_statement(closing_balance), as_of)? {
         Response::Admitted(admission) => Ok(admission.revisions[0]),
         other => panic!("{other:?}"),
     }
