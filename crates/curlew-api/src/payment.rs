@@ -4,7 +4,7 @@ use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{LatestReaudits, Verdicts};
+use crate::{LatestReaudits, Problem, Verdicts};
 
 /// The progress of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,11 @@ impl PaymentState {
     /// Returns why a payment is refused.
     pub fn get_refusal_reason(self) -> Option<RefusalReason> {
         if let Self::Refused(reason) = self { Some(reason) } else { None }
+    }
+
+    /// Whether the payment is refused with a [rejection](RefusalReason::is_rejection).
+    pub fn is_rejection(self) -> bool {
+        self.get_refusal_reason().is_some_and(RefusalReason::is_rejection)
     }
 
     /// Whether the payment is refused, and a new attempt with the same content can succeed.
@@ -117,7 +122,7 @@ impl PaymentState {
 pub enum PaymentStatus {
     /// The ledger has not decided yet.
     Pending,
-    /// The gateway stopped retrying.
+    /// The gateway stopped retrying, or has rejected this item of an array.
     Refused,
     /// The payment is durably stored, and gets verdicts unless it is written off.
     Accepted,
@@ -147,10 +152,20 @@ pub enum RefusalReason {
     UnknownCurrency,
     /// The sender or the receiver has been removed, or joins the network after the settlement date.
     MemberNotEligible,
+    /// The `payment_id` has other content, from an earlier request or an earlier item of this array.
+    PaymentConflict,
+    /// This item of an array is malformed or invalid.
+    InvalidPayment,
 }
 
 impl RefusalReason {
-    /// Whether a new attempt with the same content can succeed. Any other refusal frees the
+    /// Whether the gateway has rejected one item of a request without an attempt. Such a refusal is not
+    /// recorded, and says nothing about another payment with the item's id.
+    pub fn is_rejection(self) -> bool {
+        matches!(self, Self::PaymentConflict | Self::InvalidPayment)
+    }
+
+    /// Whether a new attempt with the same content can succeed. Any other refusal of an attempt frees the
     /// payment id.
     pub fn is_transient(self) -> bool {
         self == Self::TooFewAuditors
@@ -176,6 +191,8 @@ impl RefusalReason {
             Self::MemberNotEligible => {
                 "their member or counterparty has been removed, or joins after their date"
             }
+            Self::PaymentConflict => "their payment_id has other content",
+            Self::InvalidPayment => "they are invalid",
         }
     }
 }
@@ -245,7 +262,7 @@ impl TryFrom<StateDocument> for PaymentState {
 /// The state of a payment, by identifier.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PaymentResult {
-    /// The identifier that the member gave the payment.
+    /// The identifier that the member gave the payment; empty for a malformed item without one.
     pub payment_id: String,
     /// The progress of the payment.
     #[serde(flatten)]
@@ -255,6 +272,9 @@ pub struct PaymentResult {
     /// in all that was stored then, or it has a UETR and may repeat one under another `payment_id`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub earlier_release: bool,
+    /// Present if this item of a submission is rejected: the error that a request with only it would get.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<Box<Problem>>,
 }
 
 /// The state of a payment, and what re-audits have found since.
@@ -269,7 +289,7 @@ pub struct PaymentLookup {
 }
 
 /// A new state of one payment of a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PaymentUpdate {
     /// The index of the payment in the submission, from 0.
     pub index: usize,
@@ -279,6 +299,9 @@ pub struct PaymentUpdate {
     /// As in the result of a submission.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub earlier_release: bool,
+    /// Present if this item of a submission is rejected: the error that a request with only it would get.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<Box<Problem>>,
 }
 
 /// The progress that a submission waits for.
@@ -343,7 +366,12 @@ mod tests {
             .chain([PaymentState::Pending, written_off, unknown])
             .chain(refused.map(PaymentState::Refused))
         {
-            let expected = PaymentResult { payment_id: "a".into(), state, earlier_release: true };
+            let expected = PaymentResult {
+                payment_id: "a".into(),
+                state,
+                problem: None,
+                earlier_release: true,
+            };
             let text = serde_json::to_string(&expected).unwrap();
             assert_eq!(serde_json::from_str::<PaymentResult>(&text).unwrap(), expected);
         }

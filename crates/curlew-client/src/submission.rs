@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::{
-    MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate,
+    MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate, Problem,
     SubmitQuery, Wait,
 };
 use futures::stream::{self, BoxStream};
@@ -26,11 +26,13 @@ impl Client {
     /// Every payment starts as [`PaymentState::Pending`], which is not reported. A payment can
     /// go from there straight to its verdicts. The stream ends when every state satisfies `wait`.
     ///
+    /// An invalid payment or a conflict is refused with a [`PaymentUpdate::problem`], and affects no other.
+    ///
     /// After a lost connection, a gateway restart, a 429 or a 503, the unfinished payments are
     /// submitted again; the gateway recognizes those that it already has. Each change is reported
     /// once, and every index, also in a problem document, refers to `payments`.
     ///
-    /// A payment that was refused before the call gets a new attempt. A refusal that the stream reports
+    /// A payment that was refused before the call gets a new attempt. A refusal without a problem
     /// is final: no request of this call overturns it, however late it reaches a gateway.
     ///
     /// An error is the last item. It is [`ClientError::Timeout`] if `timeout` passes first; the
@@ -67,21 +69,36 @@ impl Client {
         .boxed()
     }
 
-    /// Submits `payments` as [`Self::stream_submission`] does, and returns their states, in the
-    /// same order, once all satisfy `wait`.
+    /// Submits `payments` as [`Self::stream_submission`] does, and returns the state or the problem of each,
+    /// in the same order, once all satisfy `wait`.
+    pub async fn submit_payment_items(
+        &self,
+        payments: impl Into<Arc<[PaymentRecord]>>,
+        wait: Wait,
+        timeout: Duration,
+    ) -> Result<Vec<Result<PaymentState, Box<Problem>>>, ClientError> {
+        let payments = payments.into();
+        let mut results = vec![Ok(PaymentState::Pending); payments.len()];
+        let mut changes = self.stream_submission(payments, wait, timeout);
+        while let Some(batch) = changes.try_next().await? {
+            for update in batch {
+                results[update.index] = update.problem.map_or(Ok(update.state), Err);
+            }
+        }
+        Ok(results)
+    }
+
+    /// Like [`Self::submit_payment_items`], but fails with the problem of the first rejected payment. The
+    /// others are submitted nevertheless.
     pub async fn submit_payments(
         &self,
         payments: impl Into<Arc<[PaymentRecord]>>,
         wait: Wait,
         timeout: Duration,
     ) -> Result<Vec<PaymentState>, ClientError> {
-        let payments = payments.into();
-        let mut states = vec![PaymentState::Pending; payments.len()];
-        let mut changes = self.stream_submission(payments, wait, timeout);
-        while let Some(batch) = changes.try_next().await? {
-            batch.into_iter().for_each(|update| states[update.index] = update.state);
-        }
-        Ok(states)
+        let results = self.submit_payment_items(payments, wait, timeout).await?;
+        let states: Result<_, _> = results.into_iter().collect();
+        states.map_err(|problem| ClientError::Rejected { problem, retry_after: None })
     }
 }
 
@@ -135,12 +152,13 @@ impl Submission {
             ClientError::Connection("the response ended before every payment finished".into())
         })?;
         let mut changes = Vec::with_capacity(updates.len());
-        for PaymentUpdate { index, state, earlier_release } in updates {
+        for PaymentUpdate { index, state, mut problem, earlier_release } in updates {
             let index = *attempt.indices.get(index).ok_or_else(|| {
                 ClientError::from_response(format!("payment index {index} is out of range"))
             })?;
             if self.record_state(index, state) {
-                changes.push(PaymentUpdate { index, state, earlier_release });
+                problem.iter_mut().for_each(|problem| problem.index = Some(index));
+                changes.push(PaymentUpdate { index, state, problem, earlier_release });
             }
         }
         self.attempt = Some(attempt);
@@ -169,14 +187,7 @@ impl Submission {
         let timeout_ms = Some(MAX_WAIT.as_millis() as u64);
         let query = SubmitQuery { wait: self.wait, timeout_ms, as_of: self.as_of };
         let (target, body) = (format_target("/v1/payments", &query), encode_json(&payments));
-        let response =
-            self.transport.send_request(Routing::RoundRobin, &target, NDJSON, Some(body));
-        response.await.map_err(|mut error| {
-            if let ClientError::Rejected { problem, .. } = &mut error {
-                problem.index = problem.index.and_then(|index| indices.get(index).copied());
-            }
-            error
-        })
+        self.transport.send_request(Routing::RoundRobin, &target, NDJSON, Some(body)).await
     }
 
     fn is_finished(&self, index: usize) -> bool {
@@ -188,7 +199,8 @@ impl Submission {
         let previous = self.states[index];
         // Acceptance is final, even if a restarted gateway has not caught up with the ledger yet.
         let is_regression = previous.and_then(PaymentState::get_position).is_some()
-            && state.get_position().is_none();
+            && state.get_position().is_none()
+            && !state.is_rejection();
         if self.is_finished(index) || is_regression {
             return false;
         }

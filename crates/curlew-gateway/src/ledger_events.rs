@@ -104,7 +104,6 @@ impl Gateway {
                 .payments
                 .pipeline
                 .set_shards(change.owned_shards, change.is_new_session);
-            self.replicas.handle_gained_shards(change.gained_shards);
             self.replica_context().handle_ownership_change(now_ms, claim);
         }
         Ok(())

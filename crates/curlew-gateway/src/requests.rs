@@ -17,7 +17,7 @@ pub struct RequestId(pub(crate) u64);
 
 /// The input of [`Gateway::start_request`](crate::Gateway::start_request).
 pub enum Request {
-    /// Admits all of the payments or none. A payment that is already known keeps its state, except
+    /// Admits each payment, unless it is invalid or a conflict. A payment that is already known keeps its state, except
     /// that one refused below its [`TaggedPayment::as_of`] starts again. Any other is refused at once if its
     /// date does not admit it.
     SubmitPayments(Vec<TaggedPayment>),

@@ -12,7 +12,9 @@ use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
     SettlementDate,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
+
+use crate::Submission;
 
 /// A validated payment of this gateway's member.
 #[derive(Clone)]
@@ -53,38 +55,16 @@ pub struct VerifiedAdvice {
     pub binds_id: bool,
 }
 
-/// The progress of the payments of one request.
-pub struct Submission {
-    /// The current state of each payment, in request order.
-    pub states: Vec<PaymentState>,
-    /// Batches of later states, each with its index in the request. The channel closes when every
-    /// payment is refused or has its verdicts. Dropping the receiver cancels no payment.
-    pub updates: mpsc::UnboundedReceiver<Vec<(usize, PaymentState)>>,
-    /// The indices of the payments whose results have the mark `earlier_release`.
-    pub marked_indices: std::collections::BTreeSet<usize>,
-}
-
 /// The reason for which the backend declines a call. Its text is sent to the client, and contains
 /// no amount or party.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum BackendError {
-    /// The payment at `index` reuses an identifier with other content (409).
+    /// The payment reuses an identifier with other content (409).
     #[error("payment_id was already submitted with other content")]
-    Conflict {
-        /// The index in the request; 0 for a call with one payment.
-        index: usize,
-    },
+    Conflict,
     /// The payment has the id and the date of one that the gateway cannot compare it with (409).
     #[error("payment_id was already submitted under a lost key, and counts as other content")]
     LostKey,
-    /// The payment at `index` has a [`NewPayment::error`], and repeats no earlier one (422).
-    #[error("{error}")]
-    Invalid {
-        /// The index in the request; 0 for a call with one payment.
-        index: usize,
-        /// The cause.
-        error: PaymentError,
-    },
     /// The statement at `index` has used up its revisions (422).
     #[error("the statement has been corrected {} times, which is the maximum", u16::MAX)]
     RevisionLimit {
@@ -212,11 +192,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         async { Ok(()) }
     }
 
-    /// Queues all of `payments` (1 to 4,096) or none. A payment whose identifier and content are
+    /// Queues the new ones of `payments` (1 to 4,096). A payment whose identifier and content are
     /// known, from this call or an earlier one, is the same payment. One that was refused below the
-    /// position `as_of` gets a new attempt.
+    /// position `as_of` gets a new attempt. A conflict, and a payment with a [`NewPayment::error`] that
+    /// repeats no earlier one, get a [rejection](PaymentState::is_rejection) as their state.
     ///
-    /// Fails with `Conflict`, `Invalid`, `Overloaded` or `Unavailable`.
+    /// Fails with `Overloaded`, after which none is queued, or with `Unavailable`.
     fn submit_payments(
         &self,
         payments: Vec<NewPayment>,

@@ -63,8 +63,25 @@ impl ApiError {
             && matches!(self.0.field.as_deref(), Some("counterparty" | "currency" | "size_class"))
     }
 
-    pub fn from_payment_error(index: usize, error: PaymentError) -> Self {
-        BackendError::Invalid { index, error }.into()
+    /// Turns a 429, which states that nothing is queued, into a 503.
+    pub fn hide_overload(self) -> Self {
+        match self.0.kind {
+            ProblemKind::Overloaded => Self::new(ProblemKind::Unavailable, self.0.detail),
+            _ => self,
+        }
+    }
+
+    /// Returns the problem of the item at `index` of an array.
+    pub fn into_item_problem(self, index: usize) -> Box<Problem> {
+        self.0.with_index(index).into()
+    }
+}
+
+impl From<PaymentError> for ApiError {
+    fn from(error: PaymentError) -> Self {
+        Problem::new(ProblemKind::InvalidPayment, error.to_string())
+            .with_field(error.field())
+            .into()
     }
 }
 
@@ -89,14 +106,11 @@ impl From<BackendError> for ApiError {
     fn from(error: BackendError) -> Self {
         let describe = |kind| Problem::new(kind, error.to_string());
         Self::from(match error {
-            BackendError::Conflict { index } => {
-                describe(ProblemKind::PaymentConflict).with_index(index).with_field("payment_id")
+            BackendError::Conflict => {
+                describe(ProblemKind::PaymentConflict).with_field("payment_id")
             }
             BackendError::LostKey => {
                 describe(ProblemKind::PaymentConflict).with_field(Problem::LOST_KEYS_FIELD)
-            }
-            BackendError::Invalid { index, error } => {
-                describe(ProblemKind::InvalidPayment).with_index(index).with_field(error.field())
             }
             BackendError::RevisionLimit { index } => {
                 describe(ProblemKind::InvalidStatement).with_index(index)

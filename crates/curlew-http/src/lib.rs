@@ -21,13 +21,14 @@ mod query;
 mod quota;
 mod recency;
 mod routes;
+mod submission;
 mod tls;
 mod viewer_token;
 mod web_page;
 mod wire;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery, Submission,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery,
     VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};
@@ -39,4 +40,5 @@ pub use firm_page::{PageBackend, serve_firm_page};
 pub use gateway::serve;
 pub use metrics::HttpMetrics;
 pub use monitoring::serve_monitoring;
+pub use submission::Submission;
 pub use tls::generate_tls_identity;

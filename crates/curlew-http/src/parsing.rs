@@ -18,9 +18,25 @@ pub(crate) struct RecordList<T> {
     pub is_array: bool,
 }
 
-/// Parses one payment or an array of payments.
-pub(crate) fn parse_payments(text: &str) -> Result<RecordList<PaymentRecord>, ApiError> {
-    parse_records(text, "payment", MAX_PAYMENT_COUNT)
+/// An item of a submission that is no payment.
+pub(crate) struct MalformedPayment {
+    /// Empty unless the item is an object with such a string.
+    pub payment_id: String,
+    pub error: ApiError,
+}
+
+/// Parses one payment, or an array in which an element that is no payment is an error only of its own item.
+pub(crate) fn parse_payments(
+    text: &str,
+) -> Result<RecordList<Result<PaymentRecord, MalformedPayment>>, ApiError> {
+    #[derive(Default, Deserialize)]
+    struct Item {
+        payment_id: String,
+    }
+    parse_items(text, "payment", |element, error| {
+        let Item { payment_id } = json::from_str(element).unwrap_or_default();
+        MalformedPayment { payment_id, error }
+    })
 }
 
 /// Parses one record, which errors call `name`, or an array of up to `max_count`, which is at most
@@ -46,12 +62,22 @@ pub(crate) fn parse_independent_records<T: DeserializeOwned>(
     text: &str,
     name: &str,
 ) -> Result<RecordList<Result<T, ApiError>>, ApiError> {
+    parse_items(text, name, |_, error| error)
+}
+
+/// `convert_error` gets the text and the error of each element that is no `T`.
+fn parse_items<T: DeserializeOwned, E>(
+    text: &str,
+    name: &str,
+    convert_error: impl Fn(&str, ApiError) -> E,
+) -> Result<RecordList<Result<T, E>>, ApiError> {
     let RecordList { records, is_array } = match parse_records(text, name, MAX_PAYMENT_COUNT) {
         Ok(list) => list,
         Err(error) => {
             let list = parse_records::<Box<RawValue>>(text, name, MAX_PAYMENT_COUNT)?;
             let elements = list.is_array.then_some(list.records).ok_or(error)?;
-            let records = elements.iter().map(|element| parse_document(element.get())).collect();
+            let parse_element = |text| parse_document(text).map_err(|it| convert_error(text, it));
+            let records = elements.iter().map(|element| parse_element(element.get())).collect();
             return Ok(RecordList { records, is_array: true });
         }
     };
@@ -161,7 +187,8 @@ mod tests {
         #[test]
         fn encoded_payments_parse_to_same_records(records in generate_records()) {
             let text = serde_json::to_string_pretty(&records).unwrap();
-            prop_assert_eq!(parse_payments(&text).unwrap().records, records);
+            let actual = parse_payments(&text).unwrap().records.into_iter().flatten();
+            prop_assert_eq!(Vec::from_iter(actual), records);
         }
 
         #[test]
@@ -174,7 +201,8 @@ mod tests {
         #[test]
         fn error_omits_mistyped_value(value in "(expected |, expected |`|\"|x){0,4}") {
             let text = serde_json::json!([{"other_names": format!("{value}secret")}]).to_string();
-            let error = format!("{:?}", parse_payments(&text).err().unwrap());
+            let item = parse_payments(&text).unwrap().records.remove(0);
+            let error = format!("{:?}", item.err().unwrap().error);
             prop_assert!(error.contains("other_names") && !error.contains("secret"), "{}", error);
         }
     }

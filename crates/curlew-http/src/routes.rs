@@ -1,5 +1,6 @@
 //! The endpoints under `/v1`.
 
+mod admission;
 pub(crate) mod advice;
 pub(crate) mod days;
 pub(crate) mod network;

@@ -152,7 +152,9 @@ impl Simulation {
         result: Result<Response, Rejection>,
     ) {
         let states = match result {
-            Ok(Response::Admitted(admission)) => admission.states,
+            Ok(Response::Admitted(it)) if !it.states.iter().any(|it| it.is_rejection()) => {
+                it.states
+            }
             Err(Rejection::NotReady(_) | Rejection::Overloaded) => Vec::new(),
             other => panic!("the submission of payments {indices:?} has the result {other:?}"),
         };

@@ -212,6 +212,7 @@ impl Driver {
         let is_listed =
             self.listed_member.is_none_or(|it| it == self.workload.get_sender(indices[0]));
         for PaymentUpdate { index, state, .. } in updates {
+            tally.counts.rejected += u64::from(state.is_rejection());
             let previous = std::mem::replace(&mut states[index], state);
             let PaymentState::Accepted { position, policy_version, outcome } = state else {
                 continue;

@@ -18,6 +18,8 @@ pub struct Counts {
     pub accepted: u64,
     /// Payments that were still refused after half of the timeout.
     pub refused: u64,
+    /// Those among them that their gateway rejected as invalid or as a conflict.
+    pub rejected: u64,
     /// Payments that got their verdicts.
     pub audited: u64,
     /// Verdicts that differ from the plaintext evaluation or from the verdict listing.

@@ -147,7 +147,10 @@ impl Recorder {
             .collect();
         let mut updates = client.stream_submission(payments.clone(), Wait::Verdict, timeout);
         while let Some(batch) = updates.try_next().await? {
-            for PaymentUpdate { index, state, .. } in batch {
+            for PaymentUpdate { index, state, problem, .. } in batch {
+                if let Some(problem) = problem {
+                    return Err(ClientError::Rejected { problem, retry_after: None });
+                }
                 self.record_state(start_ms, &payments[index], Some(state));
                 if state.satisfies(Wait::Verdict) {
                     self.close_record(record_indices[index]);

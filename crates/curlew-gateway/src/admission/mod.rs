@@ -20,21 +20,18 @@ pub struct Admission {
     pub revisions: Vec<Revision>,
     /// The id tags of the transactions: one for each payment, and four for each statement.
     pub id_tags: Vec<Tag>,
-    /// The states of the transactions.
+    /// The states of the transactions. A [rejection](PaymentState::is_rejection) is that of one item, and
+    /// not of its id.
     pub states: Vec<PaymentState>,
 }
 
-/// The reason that none of a request's payments is admitted.
+/// The reason that a whole request fails.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Rejection {
     /// The gateway is not ready, for this reason.
     NotReady(&'static str),
     /// The request has a result once the ledger has assigned a further position, which is imminent.
     PositionPending,
-    /// The payment at this index reuses a payment id with other content.
-    Conflict(usize),
-    /// The payment at this index [is invalid](crate::TaggedPayment::is_repetition_only), and repeats no attempt.
-    Invalid(usize),
     /// The statement at this index would replace a revision that is later than its request.
     OutdatedStatement(usize),
     /// The statement at this index follows every revision, but may precede a repetition of the current one.

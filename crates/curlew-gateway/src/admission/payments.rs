@@ -1,6 +1,6 @@
 //! The admission of a member's payments.
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_follower::LoadedPolicy;
 use curlew_messages::maintenance::day::{BarReason, Filing};
 use curlew_messages::roster::Status;
@@ -18,51 +18,72 @@ pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's nex
 
 /// What the admission of one payment does.
 pub(crate) struct CheckedPayment {
-    state: PaymentState,
+    pub(crate) state: PaymentState,
     pub(crate) is_queued: bool,
     /// Whether it starts a new attempt after a refusal of the same content.
     pub(crate) follows_refusal: bool,
 }
 
+impl CheckedPayment {
+    const CONFLICT: Self = Self::from_state(PaymentState::Refused(RefusalReason::PaymentConflict));
+
+    /// Returns the result of a payment that only reports `state`.
+    const fn from_state(state: PaymentState) -> Self {
+        Self { state, is_queued: false, follows_refusal: false }
+    }
+}
+
+/// Decides the admission of `payments` with `check`, which gets those whose id no earlier item has bound. The
+/// first item with an id that is not rejected binds it: a later one shares its state, or is a conflict.
+fn check_items(
+    payments: &[TaggedPayment],
+    mut check: impl FnMut(&TaggedPayment) -> Result<Result<CheckedPayment, Rejection>, GatewayError>,
+) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
+    let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
+    let mut binding_indices = HashMap::with_capacity(payments.len());
+    for (index, payment) in payments.iter().enumerate() {
+        let first = binding_indices.entry(payment.id_tag).or_insert(index);
+        let result = if *first == index || checked[*first].state.is_rejection() {
+            *first = index;
+            match check(payment)? {
+                Ok(result) => result,
+                Err(rejection) => return Ok(Err(rejection)),
+            }
+        } else if payment.matches_content_tag(payments[*first].content_tag) {
+            CheckedPayment { is_queued: false, ..checked[*first] }
+        } else {
+            CheckedPayment::CONFLICT
+        };
+        checked.push(result);
+    }
+    Ok(Ok(checked))
+}
+
 impl Reader<'_> {
-    /// Decides the admission of `payments`, after which at most `capacity` may be pending. It changes
-    /// nothing.
+    /// Decides the admission of each of `payments`. It changes nothing.
     pub(crate) fn check_payments(
         &self,
         now_ms: u64,
         payments: &[TaggedPayment],
-        capacity: usize,
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
         let policy = match self.ledger.check_admission(now_ms) {
             Ok(policy) => policy,
             Err(reason) => return self.check_repetitions(payments, reason),
         };
         let shards = self.ledger.get_writable_shards();
-        let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
-        let mut first_indices = HashMap::with_capacity(payments.len());
         let mut pending_count = self.submissions.pending_count();
-        for (index, payment) in payments.iter().enumerate() {
-            let first_index = *first_indices.entry(payment.id_tag).or_insert(index);
-            let result = if !shards.contains(payment.get_shard()) {
-                Err(Rejection::NotReady(FOREIGN_SHARD_REASON))
+        check_items(payments, |payment| {
+            if !shards.contains(payment.get_shard()) {
+                return Ok(Err(Rejection::NotReady(FOREIGN_SHARD_REASON)));
             } else if payment.as_of > self.ledger.next_position() {
-                Err(Rejection::NotReady(FUTURE_POSITION_REASON))
-            } else if first_index == index {
-                let attempt = self.find_binding_attempt(policy, payment)?;
-                self.check_payment(policy, index, payment, attempt)
-            } else if payment.matches_content_tag(payments[first_index].content_tag) {
-                Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
-            } else {
-                Err(Rejection::Conflict(index))
-            };
-            pending_count += usize::from(result.as_ref().is_ok_and(|it| it.is_queued));
-            match result {
-                Ok(_) if pending_count > capacity => return Ok(Err(Rejection::Overloaded)),
-                Ok(payment) => checked.push(payment),
-                Err(rejection) => return Ok(Err(rejection)),
+                return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
             }
-        }
-        Ok(Ok(checked))
+            let attempt = self.find_binding_attempt(policy, payment)?;
+            Ok(self.check_payment(policy, payment, attempt).and_then(|checked| {
+                pending_count += usize::from(checked.is_queued);
+                (pending_count <= MAX_PENDING_COUNT).then_some(checked).ok_or(Rejection::Overloaded)
+            }))
+        })
     }
 
     /// Returns the latest attempt with the id of `payment`. If that has other content and has freed the id,
@@ -104,21 +125,20 @@ impl Reader<'_> {
         }
     }
 
-    /// Decides the admission of `payment`, which has `index` in its request. The result of its latest
-    /// `attempt` takes precedence over any check against the present policy.
+    /// Decides the admission of `payment`. The result of its latest `attempt` takes precedence over any
+    /// check against the present policy.
     fn check_payment(
         &self,
         loaded: &LoadedPolicy,
-        index: usize,
         payment: &TaggedPayment,
         attempt: Option<Attempt>,
     ) -> Result<CheckedPayment, Rejection> {
         let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
         let policy = loaded.compiled.policy();
-        let report = |state| Ok(CheckedPayment { state, is_queued: false, follows_refusal: false });
+        let report = |state| Ok(CheckedPayment::from_state(state));
         let refused = match attempt {
             Some(other) if other.content_tag != payment.content_tag => {
-                return Err(Rejection::Conflict(index));
+                return Ok(CheckedPayment::CONFLICT);
             }
             // No response shows the verdicts of a statement's parts.
             Some(known)
@@ -148,7 +168,9 @@ impl Reader<'_> {
             }
         };
         match (refused.filter(|it| !it.is_ordered_before(payment.as_of)), admission) {
-            (None, _) if payment.is_repetition_only => Err(Rejection::Invalid(index)),
+            (None, _) if payment.is_repetition_only => {
+                report(PaymentState::Refused(RefusalReason::InvalidPayment))
+            }
             (_, Err(reason)) => report(PaymentState::Refused(reason.into())),
             (Some(outcome), Ok(())) => report(outcome.state),
             (None, Ok(())) => {
@@ -165,33 +187,21 @@ impl Reader<'_> {
         payments: &[TaggedPayment],
         reason: &'static str,
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
-        let (mut checked, mut first_tags) = (Vec::new(), HashMap::new());
-        for (index, payment) in payments.iter().enumerate() {
-            let first_tag = *first_tags.entry(payment.id_tag).or_insert(payment.content_tag);
+        check_items(payments, |payment| {
             // A later revision can replace an accepted statement.
             let is_final = |attempt: &Attempt| {
                 payment.payment.kind == TransactionKind::Payment
                     && attempt.state.get_position().is_some()
                     && (attempt.is_exclusive(self) || attempt.state.satisfies(Wait::Verdict))
             };
-            match self.find_attempt(payment)?.filter(is_final) {
-                None => return Ok(Err(Rejection::NotReady(reason))),
-                Some(other)
-                    if other.content_tag != payment.content_tag
-                        || !payment.matches_content_tag(first_tag) =>
-                {
-                    return Ok(Err(Rejection::Conflict(index)));
+            Ok(match self.find_attempt(payment)?.filter(is_final) {
+                None => Err(Rejection::NotReady(reason)),
+                Some(other) if other.content_tag != payment.content_tag => {
+                    Ok(CheckedPayment::CONFLICT)
                 }
-                Some(Attempt { state, .. }) => {
-                    checked.push(CheckedPayment {
-                        state,
-                        is_queued: false,
-                        follows_refusal: false,
-                    });
-                }
-            }
-        }
-        Ok(Ok(checked))
+                Some(Attempt { state, .. }) => Ok(CheckedPayment::from_state(state)),
+            })
+        })
     }
 
     pub(crate) fn has_all_verdicts(
@@ -203,13 +213,13 @@ impl Reader<'_> {
 }
 
 impl Admitter<'_> {
-    /// Admits all of `payments` or none.
+    /// Admits those of `payments` that are not rejected.
     pub(crate) fn submit_payments(
         &mut self,
         now_ms: u64,
         payments: Vec<TaggedPayment>,
     ) -> Result<Result<Admission, Rejection>, GatewayError> {
-        let checked = self.reader().check_payments(now_ms, &payments, MAX_PENDING_COUNT)?;
+        let checked = self.reader().check_payments(now_ms, &payments)?;
         Ok(checked.map(|checked| self.admit_payments(now_ms, payments, checked)))
     }
 

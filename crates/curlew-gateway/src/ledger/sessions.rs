@@ -48,7 +48,6 @@ pub(crate) struct ShardChange {
     /// Whether the claim has opened a session of this process.
     pub is_new_session: bool,
     pub owned_shards: ShardSet,
-    pub gained_shards: ShardSet,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -203,7 +202,6 @@ impl LedgerView {
             let (claimant, failed) = (claim.get_replica().0, &claim.failed_replicas);
             info!(shard_count = shards.len(), claimant, ?failed, "the owned shards changed");
         }
-        let gained_shards = shards - previous_shards;
-        Ok(Some(ShardChange { is_new_session: is_own, owned_shards: shards, gained_shards }))
+        Ok(Some(ShardChange { is_new_session: is_own, owned_shards: shards }))
     }
 }

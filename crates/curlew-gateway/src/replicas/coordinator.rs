@@ -1,7 +1,7 @@
 //! Has a client's request executed by the owners of its shards.
 //!
-//! A request is admitted whole or not at all, so an array of payments takes two phases. A round
-//! that meets a takeover or a failure is aborted, and the request waits for the next one.
+//! Each owner admits its part of an array by itself. A round that meets a takeover or a failure is aborted,
+//! and the request waits for the next one, in which the owners recognize what they already have.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,7 @@ use crate::submission::pipeline::MAX_PENDING_COUNT;
 const REQUEST_TIMEOUT_MS: u64 = 10_000;
 const TIMEOUT_REASON: &str = "the responsible gateway process gave no result in 10 s";
 const PARTLY_QUEUED_REASON: &str = "a takeover interrupted the request, which is now rejected although a part of it may be queued; look up its items";
+const OVERLOADED_OWNER_REASON: &str = "one of the member's gateway processes is overloaded, and a part of the request may be queued; send it again";
 const NO_MAJORITY_REASON: &str =
     "no majority of the member's gateway processes can record the advice";
 
@@ -47,8 +48,6 @@ struct Participant {
 struct Round {
     open: OpenRequest,
     participants: BTreeMap<ReplicaId, Participant>,
-    /// Whether the calls in progress are [`Call::Reserve`].
-    is_reserving: bool,
     /// The updates from participants that have admitted their payments before the others.
     early_updates: Vec<(Tag, Progress)>,
 }
@@ -65,7 +64,7 @@ pub(super) struct Coordinator {
 
 impl Coordinator {
     pub(super) fn record_early_updates(&mut self, sender: ReplicaId, updates: &[(Tag, Progress)]) {
-        for round in self.rounds.values_mut().filter(|round| !round.is_reserving) {
+        for round in self.rounds.values_mut() {
             let reply = round.participants.get(&sender).and_then(|it| it.reply.as_ref());
             if let Some(Reply::Admitted { .. }) = reply {
                 round.early_updates.extend(updates);
@@ -105,7 +104,7 @@ impl ReplicaContext<'_> {
     fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
         let rounds = self.replicas.coordinator.rounds.extract_if(.., |_, round| is_selected(round));
         for (round_id, mut round) in Vec::from_iter(rounds) {
-            round.open.is_partly_queued |= !round.is_reserving;
+            round.open.is_partly_queued = true;
             self.deny_round(round_id, round, Denial::Deferred);
         }
     }
@@ -118,19 +117,12 @@ impl ReplicaContext<'_> {
         };
         let round_id = self.replicas.coordinator.next_round;
         self.replicas.coordinator.next_round += 1;
-        let mut is_reserving = false;
-        if let Request::SubmitPayments(payments) = &open.request
-            && payments.len() > 1
-        {
-            self.lock_ids(open.id, payments);
-            is_reserving = true;
-        }
         for (&replica, Participant { indices, .. }) in &participants {
             let call = match &open.request {
                 Request::SubmitPayments(payments) => {
                     let owned =
                         indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
-                    if is_reserving { Call::Reserve(owned) } else { Call::Submit(owned) }
+                    Call::Submit(owned)
                 }
                 Request::SubmitStatements(statements, as_of) => {
                     let statements = statements.iter().copied().map(WireStatement).collect();
@@ -147,7 +139,7 @@ impl ReplicaContext<'_> {
             };
             self.send_call(replica, round_id, &open, call);
         }
-        let round = Round { open, participants, is_reserving, early_updates: Vec::new() };
+        let round = Round { open, participants, early_updates: Vec::new() };
         self.advance_round(round_id, round);
     }
 
@@ -217,8 +209,6 @@ impl ReplicaContext<'_> {
 
     fn send_call(&mut self, replica: ReplicaId, round: u64, open: &OpenRequest, call: Call) {
         let min_height = match (&call, self.replicas.barrier.recency()) {
-            // The reservation has passed this check, and the other owners admit their parts in any case.
-            (Call::Commit, _) => 0,
             // A certificate is valid at any height.
             (Call::FindEvidence(_), _) | (_, None) => 0,
             (_, Some(recency)) => recency.height(),
@@ -237,41 +227,27 @@ impl ReplicaContext<'_> {
         result: Result<Reply, Denial>,
     ) {
         let Some(mut round) = self.replicas.coordinator.rounds.remove(&round_id) else { return };
-        let participant = round.participants.entry(sender).or_default();
         match result {
             Ok(reply) => {
-                participant.reply = Some(reply);
+                round.participants.entry(sender).or_default().reply = Some(reply);
                 self.advance_round(round_id, round);
-            }
-            Err(Denial::Conflict(index)) => {
-                let index = participant.indices.get(index).copied().unwrap_or(index);
-                self.deny_round(round_id, round, Denial::Conflict(index));
-            }
-            Err(Denial::Invalid(index)) => {
-                let index = participant.indices[index];
-                self.deny_round(round_id, round, Denial::Invalid(index));
             }
             Err(denial) => self.deny_round(round_id, round, denial),
         }
     }
 
     fn deny_round(&mut self, round_id: u64, round: Round, denial: Denial) {
-        let Round { mut open, participants, is_reserving, .. } = round;
-        open.is_partly_queued |= !is_reserving && participants.len() > 1;
+        let Round { mut open, participants, .. } = round;
+        open.is_partly_queued |= participants.len() > 1;
         for replica in participants.into_keys() {
             self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
         }
-        if !open.is_partly_queued {
-            self.unlock_ids(open.id, false);
-        }
         let rejection = match denial {
-            Denial::Conflict(index) => Rejection::Conflict(index),
             Denial::RevisionLimit(index) => Rejection::RevisionLimit(index),
-            Denial::Invalid(index) => Rejection::Invalid(index),
             Denial::OutdatedStatement(index) => Rejection::OutdatedStatement(index),
             Denial::AmbiguousStatement(index) => Rejection::AmbiguousStatement(index),
-            Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
-            Denial::Overloaded | Denial::Deferred | Denial::Unsynchronized => {
+            Denial::Overloaded => Rejection::Overloaded,
+            Denial::Deferred | Denial::Unsynchronized => {
                 if matches!(denial, Denial::Unsynchronized) {
                     open.barrier_id = self.replicas.barrier.request_query();
                 }
@@ -279,22 +255,17 @@ impl ReplicaContext<'_> {
             }
         };
         // Each of those rejections states that nothing is queued.
-        let rejection = if open.is_partly_queued {
-            Rejection::NotReady(PARTLY_QUEUED_REASON)
-        } else {
-            rejection
+        let rejection = match rejection {
+            rejection if !open.is_partly_queued => rejection,
+            Rejection::Overloaded => Rejection::NotReady(OVERLOADED_OWNER_REASON),
+            _ => Rejection::NotReady(PARTLY_QUEUED_REASON),
         };
         self.finish_request(open, Err(rejection));
     }
 
-    fn advance_round(&mut self, round_id: u64, mut round: Round) {
-        let is_complete = round.participants.values().all(|it| it.reply.is_some());
-        if is_complete && !std::mem::take(&mut round.is_reserving) {
+    fn advance_round(&mut self, round_id: u64, round: Round) {
+        if round.participants.values().all(|it| it.reply.is_some()) {
             return self.finish_round(round_id, round);
-        }
-        for (&replica, participant) in round.participants.iter_mut().filter(|_| is_complete) {
-            participant.reply = None;
-            self.send_call(replica, round_id, &round.open, Call::Commit);
         }
         self.replicas.coordinator.rounds.insert(round_id, round);
     }
@@ -395,18 +366,19 @@ impl ReplicaContext<'_> {
                     Some(Progress::Returned | Progress::Conflict) => owner = None,
                     None => {}
                 }
-                self.replicas.forwarded.add_payment(payment, owner, state, self.client_outputs);
+                // The id of a rejected item can belong to other content, whose clients keep waiting.
+                if !state.is_rejection() {
+                    self.replicas.forwarded.add_payment(payment, owner, state, self.client_outputs);
+                }
                 (id_tag, state)
             })
             .unzip();
-        self.retain_pending_ids(open.id);
         let response = Response::Admitted(Admission { revisions, id_tags, states });
         self.client_outputs.push(ClientOutput::Response(open.id, Ok(response)));
     }
 
     fn finish_request(&mut self, open: OpenRequest, result: Result<Response, Rejection>) {
         self.replicas.coordinator.item_count -= open.request.count_items();
-        self.unlock_ids(open.id, open.is_partly_queued);
         self.client_outputs.push(ClientOutput::Response(open.id, result));
     }
 }

@@ -33,10 +33,6 @@ impl ForwardedPayments {
         self.pending.len()
     }
 
-    pub(super) fn is_pending(&self, id_tag: Tag) -> bool {
-        self.pending.contains_key(&id_tag)
-    }
-
     pub(super) fn list_id_tags(&self) -> Vec<Tag> {
         self.pending.keys().chain(self.accepted.keys()).copied().collect()
     }

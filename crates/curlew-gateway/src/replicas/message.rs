@@ -14,7 +14,6 @@ use curlew_rules::{
 use serde::{Deserialize, Serialize};
 
 use super::failover::Heartbeat;
-use super::id_locks::{LockId, LockedTags, RelayedLock};
 use crate::admission::Rejection;
 use crate::advice_log::{AdviceResult, SealedTransaction};
 use crate::tags::TaggedPayment;
@@ -36,9 +35,7 @@ impl ReplicaFrame {
     /// Returns the id tags that handling the frame looks up in the index.
     pub fn list_id_tags(&self) -> Vec<Tag> {
         match &self.0 {
-            ReplicaMessage::Call {
-                call: Call::Reserve(payments) | Call::Submit(payments), ..
-            }
+            ReplicaMessage::Call { call: Call::Submit(payments), .. }
             | ReplicaMessage::Resume(payments) => payments.iter().map(|it| it.0.id_tag).collect(),
             ReplicaMessage::Call { call: Call::FindPayment(id_tag), .. } => vec![*id_tag],
             _ => Vec::new(),
@@ -63,7 +60,7 @@ pub(super) enum ReplicaMessage {
         round: u64,
         result: Result<Reply, Denial>,
     },
-    /// Drops the round's reservation, or revokes its grant.
+    /// Revokes the round's grant.
     Abort {
         round: u64,
     },
@@ -75,22 +72,10 @@ pub(super) enum ReplicaMessage {
     Resume(Vec<WirePayment>),
     /// From an owner to a coordinator.
     Updates(Vec<(Tag, Progress)>),
-    /// From the coordinator of an array to every process; see [`super::id_locks`].
-    Lock(LockId, LockedTags),
-    /// No payment of the array is pending.
-    Unlock(LockId),
-    /// The request has failed, and a part of its array may be queued.
-    AbandonLock(LockId),
-    /// From any process to one that has connected.
-    RelayLock(RelayedLock),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Call {
-    /// Checks the payments, and keeps their ids and capacity for a [`Self::Commit`].
-    Reserve(Vec<WirePayment>),
-    Commit,
-    /// Both at once, for a request with one owner.
     Submit(Vec<WirePayment>),
     /// With `as_of`.
     SubmitStatements(Vec<WireStatement>, u64),
@@ -107,7 +92,6 @@ pub(super) enum Call {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
-    Reserved,
     Admitted { revisions: Vec<Revision>, states: Vec<WireState> },
     Found(Option<WireState>),
     Advice(AdviceResult),
@@ -121,8 +105,6 @@ pub(super) enum Denial {
     /// Another process may have served a later state of a payment or statement. The
     /// coordinator tries again after a read barrier.
     Unsynchronized,
-    Conflict(usize),
-    Invalid(usize),
     RevisionLimit(usize),
     OutdatedStatement(usize),
     AmbiguousStatement(usize),
@@ -133,9 +115,7 @@ impl From<Rejection> for Denial {
     fn from(rejection: Rejection) -> Self {
         match rejection {
             Rejection::NotReady(_) | Rejection::PositionPending => Self::Deferred,
-            Rejection::Conflict(index) => Self::Conflict(index),
             Rejection::RevisionLimit(index) => Self::RevisionLimit(index),
-            Rejection::Invalid(index) => Self::Invalid(index),
             Rejection::OutdatedStatement(index) => Self::OutdatedStatement(index),
             Rejection::AmbiguousStatement(index) => Self::AmbiguousStatement(index),
             Rejection::Overloaded => Self::Overloaded,

@@ -7,7 +7,6 @@ mod advices;
 mod coordinator;
 mod failover;
 mod forwarded;
-mod id_locks;
 mod message;
 mod owner;
 mod records;
@@ -24,10 +23,9 @@ use self::advices::{Grants, RoundOutcome};
 use self::coordinator::Coordinator;
 use self::failover::{Availability, Failover, Heartbeat};
 use self::forwarded::ForwardedPayments;
-use self::id_locks::{IdLocks, OwnLocks};
 pub use self::message::ReplicaFrame;
 use self::message::{Denial, Progress, ReplicaMessage};
-use self::owner::{Reservations, Subscriptions};
+use self::owner::Subscriptions;
 use self::records::RecordFetcher;
 use self::stall_probe::StallProbe;
 use crate::admission::Admitter;
@@ -61,9 +59,6 @@ pub(crate) struct Replicas {
     stall_probe: StallProbe,
     coordinator: Coordinator,
     forwarded: ForwardedPayments,
-    reservations: Reservations,
-    id_locks: IdLocks,
-    own_locks: OwnLocks,
     subscriptions: Subscriptions,
     grants: Grants,
     /// The messages that this process has sent to itself.
@@ -86,9 +81,6 @@ impl Replicas {
             stall_probe: StallProbe::default(),
             coordinator: Coordinator::default(),
             forwarded: ForwardedPayments::default(),
-            reservations: Reservations::default(),
-            id_locks: IdLocks::default(),
-            own_locks: OwnLocks::default(),
             subscriptions: Subscriptions::default(),
             grants: Grants::default(),
             loopback: VecDeque::new(),
@@ -98,10 +90,6 @@ impl Replicas {
     pub(crate) fn handle_ledger_connection(&mut self, firm: FirmId, is_connected: bool) {
         let firms = &mut self.record_fetcher.connected_firms;
         let _ = if is_connected { firms.insert(firm) } else { firms.remove(&firm) };
-    }
-
-    pub(crate) fn handle_gained_shards(&mut self, shards: ShardSet) {
-        self.id_locks.handle_gained_shards(shards);
     }
 
     pub(crate) fn read_barrier_mut(&mut self) -> &mut ReadBarrier {
@@ -226,7 +214,6 @@ impl ReplicaContext<'_> {
             }
             ReplicaMessage::Reply { round, result } => self.handle_reply(sender, round, result),
             ReplicaMessage::Abort { round } => {
-                replicas.drop_reservation((sender, round));
                 replicas
                     .grants
                     .end_grants((sender, round)..=(sender, round), RoundOutcome::Aborted);
@@ -237,12 +224,6 @@ impl ReplicaContext<'_> {
                     .end_grants((sender, round)..=(sender, round), RoundOutcome::Accepted);
             }
             ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
-            ReplicaMessage::Lock(id, tags) => replicas.id_locks.add_lock(sender, id, tags),
-            ReplicaMessage::Unlock(id) => replicas.id_locks.remove_lock(id),
-            ReplicaMessage::AbandonLock(id) => replicas.id_locks.abandon_lock(id),
-            // A peer's copy of this process's own lock may be outdated.
-            ReplicaMessage::RelayLock(lock) if lock.id.0 == self.ledger.nonce.0 => {}
-            ReplicaMessage::RelayLock(lock) => replicas.id_locks.add_relayed_lock(now_ms, lock),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
                 replicas.forwarded.apply_updates(sender, updates, self.client_outputs);
@@ -266,9 +247,7 @@ impl ReplicaContext<'_> {
 
     /// Frames may have been lost in either case, so the work with `replica` starts again.
     pub(crate) fn handle_replica_connection(&mut self, replica: ReplicaId, is_connected: bool) {
-        if is_connected {
-            self.renew_locks(replica);
-        } else {
+        if !is_connected {
             self.replicas.failover.handle_disconnection(replica);
         }
         self.reset_replica(replica);
@@ -329,8 +308,6 @@ impl ReplicaContext<'_> {
             let id_tags = self.replicas.forwarded.list_id_tags();
             self.client_outputs.push(ClientOutput::Interrupted(id_tags));
         }
-        self.replicas.id_locks.handle_tick(now_ms, self.ledger.ownership.claim_start_ms.is_some());
-        self.unlock_decided_arrays();
         self.resume_unassigned_payments();
         self.retry_requests(now_ms);
         self.publish_recorded_verdicts()
@@ -375,8 +352,6 @@ impl ReplicaContext<'_> {
     }
 
     fn reset_replica(&mut self, replica: ReplicaId) {
-        self.replicas.drop_coordinator_reservations(replica);
-        self.replicas.id_locks.handle_link_reset(replica);
         self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), RoundOutcome::Unknown);
         self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);
         self.abort_rounds_with(Some(replica));

@@ -1,6 +1,5 @@
 //! What the owner of a shard does for the coordinators of requests, itself included.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use curlew_api::{PaymentState, Wait};
@@ -9,70 +8,14 @@ use curlew_messages::shards::ReplicaId;
 use curlew_rules::TransactionKind;
 use foldhash::HashMap;
 
-use super::id_locks::list_locked_tags;
+use super::ReplicaContext;
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
-use super::{ReplicaContext, Replicas};
 use crate::admission::Admission;
 use crate::admission::payments::CheckedPayment;
 use crate::advice_log::AdviceCommand;
 use crate::error::GatewayError;
 use crate::reads::lookup::Attempt;
-use crate::submission::pipeline::MAX_PENDING_COUNT;
 use crate::tags::TaggedPayment;
-
-/// The payments of rounds that are neither committed nor aborted.
-#[derive(Default)]
-pub(super) struct Reservations {
-    /// By coordinator and round.
-    rounds: BTreeMap<(ReplicaId, u64), Vec<TaggedPayment>>,
-    /// By id tag, the content tag and the number of its reservations.
-    contents: HashMap<Tag, (Tag, usize)>,
-}
-
-impl Reservations {
-    fn add_round(&mut self, round: (ReplicaId, u64), payments: Vec<TaggedPayment>) {
-        for payment in &payments {
-            self.contents.entry(payment.id_tag).or_insert((payment.content_tag, 0)).1 += 1;
-        }
-        self.rounds.entry(round).or_default().extend(payments);
-    }
-
-    fn remove_round(&mut self, round: (ReplicaId, u64)) -> Option<Vec<TaggedPayment>> {
-        let payments = self.rounds.remove(&round)?;
-        for payment in &payments {
-            if let Entry::Occupied(mut entry) = self.contents.entry(payment.id_tag) {
-                match &mut entry.get_mut().1 {
-                    1 => drop(entry.remove()),
-                    count => *count -= 1,
-                }
-            }
-        }
-        Some(payments)
-    }
-
-    fn has_other_content(&self, payment: &TaggedPayment) -> bool {
-        self.contents
-            .get(&payment.id_tag)
-            .is_some_and(|(tag, _)| !payment.matches_content_tag(*tag))
-    }
-}
-
-impl Replicas {
-    /// Ends the reservation of `round`. Its ids stay with its content for as long as the array is locked.
-    pub(super) fn drop_reservation(&mut self, round @ (coordinator, _): (ReplicaId, u64)) {
-        if let Some(payments) = self.reservations.remove_round(round) {
-            self.id_locks.handle_dropped_reservation(coordinator, &list_locked_tags(&payments));
-        }
-    }
-
-    pub(super) fn drop_coordinator_reservations(&mut self, coordinator: ReplicaId) {
-        let rounds =
-            self.reservations.rounds.keys().copied().filter(|round| round.0 == coordinator);
-        for round in Vec::from_iter(rounds) {
-            self.drop_reservation(round);
-        }
-    }
-}
 
 /// By id tag, one bit for each coordinator that awaits the payment's final state.
 pub(super) type Subscriptions = HashMap<Tag, u16>;
@@ -90,25 +33,10 @@ impl ReplicaContext<'_> {
         call: Call,
     ) -> Result<Option<Result<Reply, Denial>>, GatewayError> {
         Ok(Some(match call {
-            Call::Reserve(payments) => {
-                let payments = unwrap_payments(payments);
-                self.check_forwarded(now_ms, &payments, self.get_capacity())?.map(|_| {
-                    self.replicas.reservations.add_round(round, payments);
-                    Reply::Reserved
-                })
-            }
-            Call::Commit => match self.replicas.reservations.remove_round(round) {
-                Some(payments) => {
-                    let tags = list_locked_tags(&payments);
-                    self.admit_forwarded(now_ms, coordinator, payments, usize::MAX)?.inspect_err(
-                        |_| self.replicas.id_locks.handle_dropped_reservation(coordinator, &tags),
-                    )
-                }
-                None => Err(Denial::Deferred),
-            },
             Call::Submit(payments) => {
-                let capacity = self.get_capacity();
-                self.admit_forwarded(now_ms, coordinator, unwrap_payments(payments), capacity)?
+                let admission =
+                    self.admitter().submit_payments(now_ms, unwrap_payments(payments))?;
+                admission.map(|it| self.create_reply(coordinator, it)).map_err(Denial::from)
             }
             Call::SubmitStatements(statements, as_of) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
@@ -142,7 +70,7 @@ impl ReplicaContext<'_> {
     /// Whether the answer to `call` could be outdated if this process had been replaced without knowing it. A new
     /// attempt can follow a refusal, and a correction any statement.
     pub(super) fn needs_read_barrier(&self, call: &Call) -> Result<bool, GatewayError> {
-        let (Call::Reserve(payments) | Call::Submit(payments)) = call else {
+        let Call::Submit(payments) = call else {
             return Ok(matches!(call, Call::SubmitStatements(..)));
         };
         let can_change = |Attempt { state, .. }| {
@@ -181,10 +109,10 @@ impl ReplicaContext<'_> {
                     matches!(part.payment.kind, TransactionKind::Statement { revision: 1.., .. })
                         && self.reader().find_attempt(part)?.is_none();
             }
-            match self.check_forwarded(now_ms, &group, self.get_capacity())? {
-                Ok(checked)
-                    if !is_lost_correction && !checked.iter().any(|it| it.follows_refusal) =>
-                {
+            let can_continue =
+                |it: &CheckedPayment| !it.follows_refusal && !it.state.is_rejection();
+            match self.reader().check_payments(now_ms, &group)? {
+                Ok(checked) if !is_lost_correction && checked.iter().all(can_continue) => {
                     let Admission { id_tags, states, .. } =
                         self.admitter().admit_payments(now_ms, group, checked);
                     self.subscribe_coordinator(coordinator, &id_tags, &states);
@@ -192,10 +120,8 @@ impl ReplicaContext<'_> {
                         .extend(id_tags.into_iter().zip(states.into_iter().map(Progress::State)));
                 }
                 result => {
-                    let is_conflict =
-                        matches!(result, Ok(_) | Err(Denial::Conflict(_) | Denial::Invalid(_)));
                     let progress =
-                        if is_conflict { Progress::Conflict } else { Progress::Returned };
+                        if result.is_ok() { Progress::Conflict } else { Progress::Returned };
                     updates.extend(group.iter().map(|payment| (payment.id_tag, progress)));
                 }
             }
@@ -232,45 +158,6 @@ impl ReplicaContext<'_> {
         for (&id_tag, _) in id_tags.iter().zip(states).filter(|it| !it.1.satisfies(Wait::Verdict)) {
             *self.replicas.subscriptions.entry(id_tag).or_default() |= 1 << coordinator.0;
         }
-    }
-
-    /// The most pending payments that leave room for every reservation.
-    fn get_capacity(&self) -> usize {
-        MAX_PENDING_COUNT.saturating_sub(self.replicas.reservations.contents.len())
-    }
-
-    fn check_forwarded(
-        &self,
-        now_ms: u64,
-        payments: &[TaggedPayment],
-        capacity: usize,
-    ) -> Result<Result<Vec<CheckedPayment>, Denial>, GatewayError> {
-        // It is a conflict only if the other round commits.
-        if payments.iter().any(|payment| self.replicas.reservations.has_other_content(payment)) {
-            return Ok(Err(Denial::Deferred));
-        }
-        let checked =
-            self.reader().check_payments(now_ms, payments, capacity)?.map_err(Denial::from);
-        Ok(checked.and_then(|checked| {
-            let mut queued = payments.iter().zip(&checked).filter(|(_, it)| it.is_queued);
-            match queued.any(|(payment, _)| self.replicas.id_locks.has_other_content(payment)) {
-                true => Err(Denial::Deferred),
-                false => Ok(checked),
-            }
-        }))
-    }
-
-    fn admit_forwarded(
-        &mut self,
-        now_ms: u64,
-        coordinator: ReplicaId,
-        payments: Vec<TaggedPayment>,
-        capacity: usize,
-    ) -> Result<Result<Reply, Denial>, GatewayError> {
-        Ok(self.check_forwarded(now_ms, &payments, capacity)?.map(|checked| {
-            let admission = self.admitter().admit_payments(now_ms, payments, checked);
-            self.create_reply(coordinator, admission)
-        }))
     }
 
     /// Also subscribes `coordinator` to the later states.

@@ -11,7 +11,7 @@ use curlew_api::{
 use curlew_rules::Payment;
 use serde::de::DeserializeOwned;
 
-use super::payments::convert_own_payment;
+use super::admission::convert_own_payment;
 use super::{GatewayState, QueryResult};
 use crate::body::JsonBody;
 use crate::error::{ApiError, describe_outcomes};
@@ -39,7 +39,7 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     let body = gateway.body_reader.read_json(request).await?;
     let Query(AdviceQuery { compact }) = query?;
     let validate = |config: &ApiConfig, record: PaymentRecord| {
-        Ok((record.clone(), convert_own_payment(config, 0, record)?))
+        Ok((record.clone(), convert_own_payment(config, record)?))
     };
     let (items, payments) = parse_items(&gateway, body, "payment", |it| it, validate).await?;
     let proofs = gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
@@ -134,8 +134,7 @@ fn validate_advice(
         return Err(Problem::new(ProblemKind::AdviceMismatch, detail).into());
     }
     let directory = config.get_directory();
-    let payment =
-        payment.to_payment(&directory).map_err(|error| ApiError::from_payment_error(0, error))?;
+    let payment = payment.to_payment(&directory)?;
     if payment.counterparty != config.member {
         let detail =
             format!("counterparty: is not {}, which runs this gateway", config.get_member_name());

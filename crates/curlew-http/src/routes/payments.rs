@@ -1,40 +1,36 @@
 //! Submitting and looking up payments.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
-use axum::http::HeaderMap;
 use axum::http::header::ACCEPT;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
     ItemOutcome, LatestReaudits, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentLookup,
-    PaymentQuery, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate, Problem, ProblemKind,
-    RefusalReason, SubmitQuery, Wait,
+    PaymentQuery, PaymentResult, PaymentState, PaymentUpdate, Problem, ProblemKind, RefusalReason,
+    SubmitQuery, Wait,
 };
-use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
-use tokio::sync::mpsc;
 
+use super::admission::{Admission, admit_payments};
 use super::progress::Progress;
 use super::{GatewayState, QueryResult};
-use crate::body::{JsonBody, is_media_type};
+use crate::body::is_media_type;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{PaymentLookups, PaymentResults, Payments};
-use crate::parsing::{RecordList, parse_independent_records, parse_payments};
+use crate::parsing::parse_independent_records;
 use crate::recency::View;
-use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
+use crate::{BackendError, GatewayBackend, RecencyQuery};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 
-/// A larger body takes half a millisecond to validate, which would delay the runtime's other tasks.
-const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
-
 /// Submit payments
 ///
-/// Queues every payment of the request or none. Submitting a `payment_id` again with the same
+/// Each item of an array has its own result. One that is malformed, invalid or a conflict is `refused`
+/// with a `problem`, and makes the status 207. Submitting a `payment_id` again with the same
 /// content returns the same payment, also if it is refused: a new attempt needs `as_of`.
 /// With `Accept: application/x-ndjson`, the response has a line for
 /// each state after `pending`, sent as it is reached; with `wait=none` it has every current state.
@@ -45,8 +41,12 @@ const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
             (PaymentResults = "application/json"),
             (PaymentUpdate = "application/x-ndjson"),
         )),
-        (status = 409, description = "A `payment_id` was submitted with other content, or the body is one payment and its day is closed"),
-        (status = 422, description = "A payment is invalid"),
+        (status = 207, description = "The same, for an array of which at least one item has a `problem`", content(
+            (PaymentResults = "application/json"),
+            (PaymentUpdate = "application/x-ndjson"),
+        )),
+        (status = 409, description = "The body is one payment, and its `payment_id` has other content or its day is closed"),
+        (status = 422, description = "The body is one payment, and that is invalid"),
     ),
 )]
 pub(crate) async fn submit_payments<B: GatewayBackend>(
@@ -59,19 +59,16 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let body = gateway.body_reader.read_json(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let body = Arc::new(body);
-    let admit = || admit_payments(&gateway, body.clone(), query, is_streamed);
-    let Admission { submission, payment_ids, is_array } = match admit().await {
-        // An outdated roster or policy must reject no payment.
-        Err(error) if error.depends_on_ledger() => {
-            gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-            admit().await?
-        }
-        result => result?,
-    };
-    drop(body);
+    let Admission { submission, mut rejections, payment_ids, is_array } =
+        admit_payments(&gateway, body, query, is_streamed).await?;
+    if !is_array && let Some((_, error)) = rejections.pop_first() {
+        return Err(error);
+    }
+    // A program that checks only for 200 must not take a rejected item for a queued one.
+    let status_code = if rejections.is_empty() { StatusCode::OK } else { StatusCode::MULTI_STATUS };
     let mut headers = HeaderMap::new();
-    if submission.states.iter().any(|state| state.get_refusal_reason().is_some()) {
+    let mut reasons = submission.states.iter().filter_map(|state| state.get_refusal_reason());
+    if reasons.any(|reason| !reason.is_rejection()) {
         let status = gateway.await_backend(gateway.backend.get_status()).await?;
         headers.insert(NEXT_POSITION_HEADER, status.next_position.into());
     }
@@ -81,39 +78,34 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         let is_unproven = query.wait != Wait::None && gateway.backend.has_replicas();
         View::from_mark(is_unproven && states.contains(&PaymentState::Pending))
     };
-    let Some(payment_ids) = payment_ids else {
-        let stream = progress.wait_for_stream().await;
+    if is_streamed {
+        let stream = progress.wait_for_stream(rejections).await;
         let view = create_view(stream.get_states());
-        return Ok((headers, view, super::STREAM_HEADERS, Body::new(stream)).into_response());
-    };
+        return Ok(
+            (status_code, headers, view, super::STREAM_HEADERS, Body::new(stream)).into_response()
+        );
+    }
     let marked_indices = progress.get_marked_indices().clone();
     let states = progress.wait_for_states().await;
     let headers = (headers, create_view(&states));
-    let results: Vec<_> = (payment_ids.into_iter().zip(states).enumerate())
-        .map(|(index, (payment_id, state))| PaymentResult {
+    let describe = |(index, (payment_id, state))| {
+        let problem = rejections.remove(&index).map(|it| it.into_item_problem(index));
+        PaymentResult {
             payment_id,
             state,
+            problem,
             earlier_release: marked_indices.contains(&index),
-        })
-        .collect();
+        }
+    };
+    let results = Vec::from_iter(payment_ids.into_iter().zip(states).enumerate().map(describe));
     if is_array {
-        return Ok((headers, Json(results)).into_response());
+        return Ok((status_code, headers, Json(results)).into_response());
     }
     reject_closed_day(results[0].state.get_refusal_reason())?;
     if let PaymentState::VerdictUnknown { .. } = results[0].state {
         return Err(BackendError::VerdictUnavailable.into());
     }
     Ok((headers, Json(&results[0])).into_response())
-}
-
-/// Whether `result` rests only on acceptances, so that a gateway that is not ready may serve it.
-fn is_final(result: &Result<Submission, BackendError>) -> bool {
-    match result {
-        Ok(Submission { states, .. }) => {
-            !states.is_empty() && states.iter().all(|state| state.get_position().is_some())
-        }
-        Err(error) => matches!(error, BackendError::Conflict { .. }),
-    }
 }
 
 /// Get the state of a payment
@@ -165,7 +157,7 @@ async fn find_payments<B: GatewayBackend>(
         Ok((state, reaudits)) => {
             let reaudits = LatestReaudits { incomplete: view.is_incomplete(), ..reaudits };
             Ok(PaymentLookup {
-                result: PaymentResult { payment_id, state, earlier_release: false },
+                result: PaymentResult { payment_id, state, problem: None, earlier_release: false },
                 reaudits,
             })
         }
@@ -210,123 +202,8 @@ pub(super) fn reject_closed_day(reason: Option<RefusalReason>) -> Result<(), Api
     Err(Problem::new(ProblemKind::DayClosed, detail).with_field("settlement_date").into())
 }
 
-/// Fails with the detail of a problem unless `member` runs this gateway.
-pub(super) fn check_own_member(config: &ApiConfig, member: MemberId) -> Result<(), String> {
-    let describe =
-        || format!("member: is not {}, which runs this gateway", config.get_member_name());
-    (member == config.member).then_some(()).ok_or_else(describe)
-}
-
 fn accepts_stream(headers: &HeaderMap) -> bool {
     (headers.get_all(ACCEPT).iter())
         .flat_map(|value| value.to_str().unwrap_or("").split(','))
         .any(|media_range| is_media_type(media_range, NDJSON))
-}
-
-struct Admission {
-    submission: Submission,
-    /// `None` if the response is streamed.
-    payment_ids: Option<Vec<String>>,
-    is_array: bool,
-}
-
-/// Validates and queues the payments of `body`, by the gateway's present view of the ledger.
-async fn admit_payments<B: GatewayBackend>(
-    gateway: &Arc<Gateway<B>>,
-    body: Arc<JsonBody>,
-    query: SubmitQuery,
-    is_streamed: bool,
-) -> Result<Admission, ApiError> {
-    let readiness = gateway.backend.get_policy();
-    let (payments, is_array) = match readiness.clone() {
-        Ok((_, policy)) => prepare_payments(gateway, body, Some(policy)).await?,
-        Err(cause) => prepare_payments(gateway, body, None).await.or(Err(cause))?,
-    };
-    if query.wait == Wait::None && readiness.is_ok() {
-        gateway.await_backend(gateway.backend.synchronize_states()).await?;
-    }
-    let payment_ids =
-        (!is_streamed).then(|| Vec::from_iter(payments.iter().map(|it| it.payment_id.clone())));
-    let submission = queue_payments(gateway, payments, query.as_of).await;
-    if !is_final(&submission) {
-        readiness?;
-    }
-    Ok(Admission { submission: submission?, payment_ids, is_array })
-}
-
-/// Returns the valid payments of `body`, and whether it is an array. Without a `policy`, they are valid
-/// only as repetitions.
-async fn prepare_payments<B: GatewayBackend>(
-    gateway: &Arc<Gateway<B>>,
-    body: Arc<JsonBody>,
-    policy: Option<Arc<Policy>>,
-) -> Result<(Vec<NewPayment>, bool), ApiError> {
-    let is_small = body.text.len() <= MAX_INLINE_BODY_BYTES;
-    let gateway = gateway.clone();
-    let prepare = move || {
-        let RecordList { records, is_array } = parse_payments(&body.text)?;
-        Ok((validate_payments(&gateway.config, policy.as_deref(), records)?, is_array))
-    };
-    if is_small {
-        return prepare();
-    }
-    let result = tokio::task::spawn_blocking(prepare).await;
-    result.map_err(BackendError::from)?
-}
-
-fn validate_payments(
-    config: &ApiConfig,
-    policy: Option<&Policy>,
-    records: Vec<PaymentRecord>,
-) -> Result<Vec<NewPayment>, ApiError> {
-    let mut payments = Vec::with_capacity(records.len());
-    for (index, record) in records.into_iter().enumerate() {
-        let placeholder_check = record.check_placeholders();
-        let allows_larger_class = record.allow_larger_size_class;
-        let mut payment = convert_own_payment(config, index, record)?;
-        let fault = PaymentFault::CurrencyWithoutLimits(payment.payment.currency);
-        let policy = policy.ok_or(PaymentError::new("currency", fault));
-        let size_class = policy.and_then(|policy| {
-            policy.select_size_class(&payment.payment, config.size_class, allows_larger_class)
-        });
-        payment.payment.size_class = size_class.unwrap_or(config.size_class);
-        let error = placeholder_check.and(size_class).err();
-        payments.push(NewPayment { error, ..payment });
-    }
-    Ok(payments)
-}
-
-/// Validates `record`, the row at `index`, as a payment that this gateway's member sends.
-pub(super) fn convert_own_payment(
-    config: &ApiConfig,
-    index: usize,
-    record: PaymentRecord,
-) -> Result<NewPayment, ApiError> {
-    let payment = (record.to_payment(&config.directory.borrow()))
-        .map_err(|error| ApiError::from_payment_error(index, error))?;
-    if let Err(detail) = check_own_member(config, payment.member) {
-        let problem = Problem::new(ProblemKind::InvalidPayment, detail);
-        return Err(problem.with_index(index).with_field("member").into());
-    }
-    Ok(NewPayment {
-        payment_id: record.payment_id,
-        address_lines: record.address_lines,
-        payment,
-        error: None,
-    })
-}
-
-async fn queue_payments<B: GatewayBackend>(
-    gateway: &Gateway<B>,
-    payments: Vec<NewPayment>,
-    as_of: Option<u64>,
-) -> Result<Submission, BackendError> {
-    if payments.is_empty() {
-        return Ok(Submission {
-            states: Vec::new(),
-            updates: mpsc::unbounded_channel().1,
-            marked_indices: [].into(),
-        });
-    }
-    gateway.await_backend(gateway.backend.submit_payments(payments, as_of)).await
 }

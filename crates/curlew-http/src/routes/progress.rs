@@ -13,6 +13,7 @@ use curlew_api::{PaymentState, PaymentUpdate, Wait};
 use hyper::body::Frame;
 use tokio::time::{Sleep, sleep};
 
+use super::admission::Rejections;
 use super::encode_lines;
 use crate::Submission;
 
@@ -24,6 +25,8 @@ pub(super) struct Progress {
     timer: Pin<Box<Sleep>>,
     unfinished_count: usize,
     unsent_updates: Vec<(usize, PaymentState)>,
+    /// Those that the stream has yet to send.
+    rejections: Rejections,
 }
 
 impl Progress {
@@ -31,6 +34,7 @@ impl Progress {
         Self {
             unfinished_count: submission.states.iter().filter(|s| !s.satisfies(wait)).count(),
             unsent_updates: Vec::new(),
+            rejections: Rejections::new(),
             submission,
             wait,
             timer: Box::pin(sleep(timeout)),
@@ -45,7 +49,8 @@ impl Progress {
 
     /// Returns the stream of states once it has a line or has ended. The response head then shares
     /// a write with the first line, and the client wakes once less (journal/gateway-api.md).
-    pub async fn wait_for_stream(mut self) -> Self {
+    pub async fn wait_for_stream(mut self, rejections: Rejections) -> Self {
+        self.rejections = rejections;
         let states = self.submission.states.iter().copied().enumerate();
         self.unsent_updates = states
             .filter(|(_, state)| *state != PaymentState::Pending || state.satisfies(self.wait))
@@ -81,14 +86,11 @@ impl Progress {
         if self.unfinished_count == 0 {
             return Poll::Ready(None);
         }
-        let mut updates = match self.submission.updates.poll_recv(context) {
+        let updates = match self.submission.poll_updates(context) {
             Poll::Ready(Some(updates)) => updates,
             Poll::Ready(None) => return Poll::Ready(None),
             Poll::Pending => return self.timer.as_mut().poll(context).map(|()| None),
         };
-        while let Ok(later_updates) = self.submission.updates.try_recv() {
-            updates.extend(later_updates);
-        }
         for &(index, state) in &updates {
             let previous = std::mem::replace(&mut self.submission.states[index], state);
             self.unfinished_count += usize::from(!state.satisfies(self.wait));
@@ -111,10 +113,14 @@ impl HttpBody for Progress {
         if updates.is_empty() {
             return Poll::Ready(None);
         }
-        let lines = updates.into_iter().map(|(index, state)| PaymentUpdate {
-            index,
-            state,
-            earlier_release: self.get_marked_indices().contains(&index),
+        let lines = updates.into_iter().map(|(index, state)| {
+            let problem = self.rejections.remove(&index).map(|it| it.into_item_problem(index));
+            PaymentUpdate {
+                index,
+                state,
+                problem,
+                earlier_release: self.get_marked_indices().contains(&index),
+            }
         });
         Poll::Ready(Some(Ok(Frame::data(encode_lines(lines)))))
     }

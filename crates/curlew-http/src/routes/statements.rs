@@ -11,7 +11,8 @@ use curlew_api::{
 };
 use curlew_rules::{BalanceStatement, StatementPart};
 
-use super::payments::{check_own_member, parse_wait_timeout, reject_closed_day};
+use super::admission::check_own_member;
+use super::payments::{parse_wait_timeout, reject_closed_day};
 use super::progress::Progress;
 use super::totals::compare_with_totals;
 use super::{GatewayState, QueryResult};

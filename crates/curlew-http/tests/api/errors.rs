@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use curlew_api::{MAX_BODY_BYTES, MAX_PAYMENT_COUNT, ProblemKind};
+use curlew_api::{
+    MAX_BODY_BYTES, MAX_PAYMENT_COUNT, PaymentResult, PaymentState, ProblemKind, RefusalReason,
+};
 use curlew_http::Limits;
 use futures::{StreamExt, stream};
 use reqwest::{Body, Method, Response};
@@ -16,7 +18,7 @@ async fn expect_retry_after(response: Response, expected: ProblemKind) {
 }
 
 #[tokio::test]
-async fn invalid_row_is_named_without_its_values_and_nothing_is_queued() {
+async fn invalid_item_is_named_without_its_values_and_only_the_others_are_queued() {
     let fixture = Fixture::start().await;
     for (field, value, status) in [
         ("amount", json!(731.25), 400),
@@ -35,13 +37,22 @@ async fn invalid_row_is_named_without_its_values_and_nothing_is_queued() {
             Value::Null => body[1].as_object_mut().unwrap().remove(field),
             value => body[1].as_object_mut().unwrap().insert(field.into(), value),
         };
-        let problem = read_problem(fixture.send_post("/v1/payments", &body).await).await;
+        let alone = read_problem(fixture.send_post("/v1/payments", &body[1]).await).await;
+        let response = fixture.send_post("/v1/payments?wait=none", &body).await;
+        assert_eq!(response.status(), 207);
+        let results: Vec<PaymentResult> = read_json(response).await;
+        let actual = Vec::from_iter(results.iter().map(|it| (&*it.payment_id, it.state)));
+        let (pending, invalid) =
+            (PaymentState::Pending, PaymentState::Refused(RefusalReason::InvalidPayment));
+        assert_eq!(actual, [("0", pending), ("1", invalid), ("2", pending)]);
+        let problem = results[1].problem.as_deref().unwrap();
+        assert_eq!((problem.kind, &problem.field), (alone.kind, &alone.field));
         let actual = (problem.status, problem.index, problem.field.as_deref());
         assert_eq!(actual, (status, Some(1), Some(field)), "{problem}");
         assert!(problem.detail.starts_with(field), "{problem}");
         assert!(!["731.2", "DE893", "m04"].iter().any(|text| problem.detail.contains(text)));
     }
-    assert!(fixture.backend.lock_state().request_lengths.is_empty());
+    assert_eq!(fixture.client.get_payment("1").await.unwrap(), None);
 }
 
 #[tokio::test]

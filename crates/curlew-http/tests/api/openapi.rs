@@ -95,6 +95,8 @@ async fn every_described_response_matches_server() {
         (post(submit, json!(payments)), 200),
         (post(submit, json!(payments[0])), 200),
         (post(submit, json!(payments)).header("accept", NDJSON), 200),
+        (post(submit, json!([build_payment(0), payments[1], 7])), 207),
+        (post(submit, json!([build_payment(0), payments[1], 7])).header("accept", NDJSON), 207),
         (post(submit, json!({})), 400),
         (post(submit, json!(build_payment(0))), 409),
         (post(submit, json!(PaymentRecord::default())), 422),

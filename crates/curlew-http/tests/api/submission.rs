@@ -93,6 +93,7 @@ async fn wait_ends_with_pending_states() {
         let expected = PaymentResult {
             payment_id: "0".into(),
             state: PaymentState::Pending,
+            problem: None,
             earlier_release: false,
         };
         assert_eq!(read_json::<Vec<PaymentResult>>(response).await, [expected], "{query}");
@@ -152,7 +153,12 @@ async fn stream_omits_pending_payments_and_ends_at_timeout() {
     let update: PaymentUpdate = serde_json::from_str(&read_stream().await).unwrap();
     assert_eq!(
         update,
-        PaymentUpdate { index: 0, state: build_accepted(0, None), earlier_release: false }
+        PaymentUpdate {
+            index: 0,
+            state: build_accepted(0, None),
+            problem: None,
+            earlier_release: false
+        }
     );
 }
 
@@ -231,8 +237,39 @@ async fn problem_index_refers_to_original_rows_after_retry() {
     fixture.backend.simulate_crash();
     let other = PaymentRecord { amount: "1.00".into(), ..build_payment(2) };
     fixture.client.submit_payments([other], Wait::None, TIMEOUT).await.unwrap();
-    let problem = expect_problem(changes.try_next().await);
+    let problem = changes.try_next().await.unwrap().unwrap().remove(0).problem.unwrap();
     assert_eq!((problem.kind, problem.index), (ProblemKind::PaymentConflict, Some(2)));
+}
+
+#[tokio::test]
+async fn rejected_items_affect_no_other_and_get_no_state_of_their_id() {
+    let fixture = Fixture::start().await;
+    let mut payments = build_payments(5);
+    payments[0].amount = "-1".into();
+    payments[2] = PaymentRecord { amount: "1.00".into(), ..payments[1].clone() };
+    payments[3] = payments[1].clone();
+    let submission = fixture.client.submit_payment_items(payments.clone(), Wait::Verdict, TIMEOUT);
+    let (results, ()) = tokio::join!(submission, async {
+        fixture.wait_for_requests(1).await;
+        fixture.backend.accept_payments(2);
+        fixture.backend.decide_payments(2);
+    });
+    let actual = results.unwrap().into_iter().map(|it| it.map_err(|it| (it.kind, it.index)));
+    let [first, second] = [0, 2].map(|position| Ok(build_accepted(position, Some(Outcome::PASS))));
+    let invalid = Err((ProblemKind::InvalidPayment, Some(0)));
+    let conflict = Err((ProblemKind::PaymentConflict, Some(2)));
+    assert_eq!(Vec::from_iter(actual), [invalid, first, conflict, first, second]);
+    // A rejection needs no new attempt, so the client has sent one request.
+    assert_eq!(fixture.backend.lock_state().request_lengths, [4]);
+
+    // Neither a status of 200 nor an `Ok` of the client's simplest call covers a rejected item.
+    let response = fixture.send_post("/v1/payments?wait=none", &payments[1..3].to_vec()).await;
+    assert_eq!(response.status(), 207);
+    let result = &read_json::<Value>(response).await[1];
+    assert_eq!([&result["status"], &result["reason"]], ["refused", "payment_conflict"]);
+    assert!(result.get("position").is_none() && result.get("verdicts").is_none(), "{result}");
+    let result = fixture.client.submit_payments(&payments[1..], Wait::None, TIMEOUT).await;
+    assert_eq!(expect_problem(result).index, Some(1));
 }
 
 #[tokio::test]

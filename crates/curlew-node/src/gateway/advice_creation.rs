@@ -132,7 +132,7 @@ fn explain_conflict(backend: &Backend, payment: &TaggedPayment, row: &PaymentRow
     match backend.keys.find_session_key(&backend.driver.get_network(), backend.member, row.session)
     {
         Ok(None) if row.settlement_date == payment.payment.settlement_date => BackendError::LostKey,
-        _ => BackendError::Conflict { index: 0 },
+        _ => BackendError::Conflict,
     }
 }
 
@@ -194,7 +194,7 @@ async fn create_certified_proof(
         terms.size_class,
         commitment,
     ))
-    .ok_or(BackendError::Conflict { index: 0 })?;
+    .ok_or(BackendError::Conflict)?;
     let transaction = AdvisedTransaction::from_certificate(&certificate);
     transaction
         .open_payment(&backend.identity.network, &policy, &tagged.payment, &opening)

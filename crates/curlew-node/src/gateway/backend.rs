@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_api::{
     AdviceVerificationQuery, DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction,
     ListingFilter, Overview, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
-    ReauditSummary, Revision, TimeRange, TransactionHolders,
+    ReauditSummary, RefusalReason, Revision, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
@@ -204,16 +204,16 @@ impl GatewayBackend for Backend {
         payments: Vec<NewPayment>,
         as_of: Option<u64>,
     ) -> Result<Submission, BackendError> {
-        super::former_payments::check_address_lines(self, &payments).await?;
+        let conflicts = super::former_payments::find_address_conflicts(self, &payments).await?;
         let possible_resends =
             super::former_payments::find_possible_resends(self, &payments).await?;
-        let errors = Vec::from_iter(payments.iter().map(|new| new.error));
         let tag_payment = |new: NewPayment| TaggedPayment {
             as_of: as_of.unwrap_or(0),
             is_repetition_only: new.error.is_some(),
             ..self.tag_payment(new)
         };
-        let payments = Vec::from_iter(payments.into_iter().map(tag_payment));
+        let payments = payments.into_iter().enumerate().filter(|it| !conflicts.contains(&it.0));
+        let payments = Vec::from_iter(payments.map(|(_, new)| tag_payment(new)));
         // The owners of the other shards prefetch for themselves, but this process may answer a repetition.
         let shards = match self.driver.get_recovery() {
             Recovery::Replicated { .. } => {
@@ -232,8 +232,9 @@ impl GatewayBackend for Backend {
             index.prefetch_payments(&id_tags)
         })
         .await?;
-        let (_, submission) =
-            self.execute_submission(Request::SubmitPayments(payments), &errors).await?;
+        let mut submission = self.execute_payments(payments).await?;
+        submission
+            .insert_refusals(conflicts.into_iter().map(|it| (it, RefusalReason::PaymentConflict)));
         Ok(super::former_payments::mark_results(self, submission, possible_resends))
     }
 

@@ -65,6 +65,7 @@ pub(super) struct Driver {
     recency: watch::Sender<Option<Recency>>,
     changes: watch::Sender<u64>,
     change_time: watch::Sender<Instant>,
+    next_position: watch::Sender<u64>,
     jobs: JoinSet<JobOutput>,
 }
 
@@ -82,6 +83,7 @@ pub(super) struct DriverHandle {
     pub(super) changes: watch::Receiver<u64>,
     /// When `changes` last changed.
     pub(super) change_time: watch::Receiver<Instant>,
+    pub(super) next_position: watch::Receiver<u64>,
 }
 
 impl DriverHandle {
@@ -145,6 +147,7 @@ impl Driver {
             recency: watch::Sender::default(),
             changes: watch::Sender::new(0),
             change_time: watch::Sender::new(Instant::now()),
+            next_position: watch::Sender::new(0),
             jobs: JoinSet::new(),
         };
         let handle = DriverHandle {
@@ -156,6 +159,7 @@ impl Driver {
             recency: driver.recency.subscribe(),
             changes: driver.changes.subscribe(),
             change_time: driver.change_time.subscribe(),
+            next_position: driver.next_position.subscribe(),
         };
         (driver, handle)
     }
@@ -269,6 +273,7 @@ impl Driver {
         }
         let change_count = self.gateway.height() + self.gateway.statistics().publication_count;
         if *self.changes.borrow() != change_count {
+            self.next_position.send_replace(self.gateway.next_position());
             self.changes.send_replace(change_count);
             self.change_time.send_replace(Instant::now());
         }

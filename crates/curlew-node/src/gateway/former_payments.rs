@@ -72,7 +72,7 @@ pub(super) async fn find_possible_resends(
 /// Marks the `possible_resends` of `submission`, and its repetitions of payments of releases up to 0.2.0.
 pub(super) fn mark_results(
     backend: &Backend,
-    submission: Submission,
+    mut submission: Submission,
     possible_resends: Vec<usize>,
 ) -> Submission {
     let network = backend.driver.get_network();
@@ -81,30 +81,27 @@ pub(super) fn mark_results(
     });
     let marked_indices =
         BTreeSet::from_iter(repetitions.map(|(index, _)| index).chain(possible_resends));
-    Submission { marked_indices, ..submission }
+    submission.marked_indices = marked_indices;
+    submission
 }
 
-/// Fails with a conflict if one of `payments` has other address lines than the transaction with its id.
-pub(super) async fn check_address_lines(
+/// Returns the indices of the `payments` that have other address lines than the transaction with their id.
+pub(super) async fn find_address_conflicts(
     backend: &Backend,
     payments: &[NewPayment],
-) -> Result<(), BackendError> {
+) -> Result<BTreeSet<usize>, BackendError> {
     if !backend.driver.get_network().may_precede_upgrade(1) {
-        return Ok(());
+        return Ok(BTreeSet::new());
     }
     let batches = find_repetitions(backend, payments).await?;
     let deadline = Instant::now()
         + backend.get_policy().map_or(OUTAGE_FETCH_TIMEOUT, |_| OPTIONAL_FETCH_TIMEOUT);
     let comparisons = Vec::from_iter(
-        batches.into_iter().map(|it| find_conflict(backend, payments, it, deadline)),
+        batches.into_iter().map(|it| find_conflicts(backend, payments, it, deadline)),
     );
     let conflicts: Vec<_> =
         stream::iter(comparisons).buffered(FETCH_CONCURRENCY).try_collect().await?;
-    conflicts
-        .into_iter()
-        .flatten()
-        .min()
-        .map_or(Ok(()), |index| Err(BackendError::Conflict { index }))
+    Ok(conflicts.into_iter().flatten().collect())
 }
 
 /// Returns the batches in ledger order, so that each policy is loaded once.
@@ -151,13 +148,13 @@ fn group_by_batch(
     Ok(batches.into_values().collect())
 }
 
-/// Returns the index of the first of `repetitions` that is another payment.
-async fn find_conflict(
+/// Returns the indices of the `repetitions` that are other payments.
+async fn find_conflicts(
     backend: &Backend,
     payments: &[NewPayment],
     (batch, mut repetitions): BatchRepetitions,
     deadline: Instant,
-) -> Result<Option<usize>, BackendError> {
+) -> Result<Vec<usize>, BackendError> {
     let has_lines = repetitions.iter().any(|it| !payments[it.index].address_lines.is_empty());
     let loading = async {
         let policy = backend.policies.load_policy(batch.policy_version).await?;
@@ -172,7 +169,7 @@ async fn find_conflict(
         // Every party of these repetitions was screened, so an outage must not withhold their results.
         false => match timeout_at(deadline, loading).await {
             Ok(Ok(loaded)) => loaded,
-            _ => return Ok(None),
+            _ => return Ok(Vec::new()),
         },
     };
     // A true repetition opens no commitment if its group began under a lost key.
@@ -193,13 +190,13 @@ async fn find_conflict(
         Ok(driver.gateway.get_loaded_policy().map(|it| it.compiled.policy().clone()))
     });
     let current = current.await?.unwrap_or_else(|| policy.policy().clone());
-    let conflict = repetitions.iter().find(|it| {
+    let conflicts = repetitions.iter().filter(|it| {
         let outcome = batch.get_state(it.row.position).get_outcome();
         let may_pass = matches!(outcome, None | Some(Outcome::WellFormed { sanctions: true, .. }));
         is_conclusive
             || (may_pass && has_listed_line(&payments[it.index], [policy.policy(), &current]))
     });
-    Ok(conflict.map(|it| it.index))
+    Ok(conflicts.map(|it| it.index).collect())
 }
 
 /// Whether one of `policies` lists a key that only the address lines of `new` have.

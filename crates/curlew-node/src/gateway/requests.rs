@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use curlew_api::Revision;
 use curlew_gateway::recovery::UNRECORDED_VERDICT_REASON;
-use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
+use curlew_gateway::{
+    Admission, ClientOutput, Rejection, Request, RequestId, Response, TaggedPayment,
+};
 use curlew_http::{BackendError, Submission};
-use curlew_rules::{BalanceStatement, PaymentError};
+use curlew_rules::BalanceStatement;
 use foldhash::HashMap;
 use tokio::sync::oneshot;
 
@@ -38,14 +40,10 @@ impl Clients {
     }
 }
 
-fn convert_rejection(rejection: Rejection, errors: &[Option<PaymentError>]) -> BackendError {
+fn convert_rejection(rejection: Rejection) -> BackendError {
     match rejection {
         Rejection::NotReady(reason) => create_unavailable_error(reason),
         Rejection::PositionPending => create_unavailable_error("the request has no position yet"),
-        Rejection::Conflict(index) => BackendError::Conflict { index },
-        Rejection::Invalid(index) => {
-            BackendError::Invalid { index, error: errors[index].expect("the payment has an error") }
-        }
         Rejection::OutdatedStatement(index) => {
             BackendError::OutdatedStatement { index, is_ambiguous: false }
         }
@@ -76,7 +74,7 @@ impl Backend {
         let results = self.await_responses(requests, convert).await.into_iter();
         let convert_error = |rejection| match rejection {
             Rejection::NotReady(UNRECORDED_VERDICT_REASON) => BackendError::VerdictUnavailable,
-            rejection => convert_rejection(rejection, &[]),
+            rejection => convert_rejection(rejection),
         };
         results.map(|result| result.map_err(convert_error)).collect()
     }
@@ -110,17 +108,16 @@ impl Backend {
         results
     }
 
-    /// Executes a submission, and returns the revisions of its statements and its progress.
-    /// `errors` has the [`NewPayment::error`](curlew_http::NewPayment::error) of each of its payments.
-    pub(super) async fn execute_submission(
+    /// Executes the submission of `payments`, and returns its progress.
+    pub(super) async fn execute_payments(
         &self,
-        request: Request,
-        errors: &[Option<PaymentError>],
-    ) -> Result<(Vec<Revision>, Submission), BackendError> {
-        self.await_admission(request).await.map_err(|it| convert_rejection(it, errors))
+        payments: Vec<TaggedPayment>,
+    ) -> Result<Submission, BackendError> {
+        let result = self.await_admission(Request::SubmitPayments(payments)).await;
+        Ok(result.map_err(convert_rejection)?.1)
     }
 
-    /// Like [`Self::execute_submission`] for `statements`, whose result can need a further block.
+    /// Returns the revisions and the progress of `statements`, whose result can need a further block.
     pub(super) async fn execute_statements(
         &self,
         statements: Vec<BalanceStatement>,
@@ -130,7 +127,7 @@ impl Backend {
             let request = Request::SubmitStatements(statements.clone(), as_of);
             match self.await_admission(request).await {
                 Err(Rejection::PositionPending) => tokio::time::sleep(POSITION_POLL_INTERVAL).await,
-                result => return result.map_err(|it| convert_rejection(it, &[])),
+                result => return result.map_err(convert_rejection),
             }
         }
     }
@@ -143,14 +140,8 @@ impl Backend {
             let Response::Admitted(Admission { revisions, id_tags, states }) = response else {
                 return None;
             };
-            Some((
-                revisions,
-                Submission {
-                    updates: waiters.add_request(&id_tags, &states),
-                    states,
-                    marked_indices: [].into(),
-                },
-            ))
+            let updates = waiters.add_request(&id_tags, &states);
+            Some((revisions, Submission::new(states, updates)))
         };
         self.await_responses(vec![request], convert).await.remove(0)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use curlew_api::StaleDay;
-use curlew_http::{GatewayBackend, RecencyQuery};
+use curlew_http::RecencyQuery;
 use curlew_indexer::staleness::list_stale_days;
 use curlew_indexer::{PaymentAges, PositionLog};
 use parking_lot::Mutex;
@@ -71,7 +71,7 @@ pub(super) async fn observe_positions(backend: Backend) {
         let query_ms = backend.staleness.now_ms();
         let is_current = backend.prove_recency(RecencyQuery::Periodic).await.is_ok();
         let time_ms = if is_current { query_ms } else { backend.staleness.now_ms() };
-        let next_position = backend.get_next_position();
+        let next_position = *backend.driver.next_position.borrow();
         backend.staleness.positions.lock().record_position(time_ms, next_position, is_current);
         sleep(UPDATE_INTERVAL / 2).await;
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use curlew_api::{PaymentState, RefusalReason, Wait};
-use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
+use curlew_gateway::{Request, Response, TaggedPayment};
 use curlew_indexer::GroupRow;
 use curlew_indexer::index::Table;
 use curlew_messages::codec;
@@ -108,7 +108,7 @@ fn removal_does_not_free_the_id_of_a_refusal_that_an_earlier_release_indexed() {
             refuse_before_removal(tag_former_payment, remove_member);
         simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
         let payment = tag_payment(&simulation, &record);
-        assert_eq!(admit_payment(&mut simulation, other_content), Err(Rejection::Conflict(0)));
+        assert_eq!(admit_payment(&mut simulation, other_content), Ok(crate::idempotency::CONFLICT));
         assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
     }
 }

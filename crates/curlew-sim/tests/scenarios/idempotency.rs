@@ -11,6 +11,8 @@ use curlew_sim::{Config, DiskState, Fault, Simulation};
 use crate::member_drain::{begin_removal, complete_removal};
 use crate::support::*;
 
+pub const CONFLICT: PaymentState = PaymentState::Refused(RefusalReason::PaymentConflict);
+
 pub fn create_record(simulation: &Simulation, payment_id: &str) -> PaymentRecord {
     let names = simulation.fixture().members.names();
     PaymentRecord {
@@ -53,6 +55,13 @@ pub fn submit_once(
     records: &[&PaymentRecord],
 ) -> Result<Response, Rejection> {
     simulation.execute_request(gateway, create_submission(simulation, records))
+}
+
+/// Returns the indices of the conflicts in the `response` to an admitted submission.
+#[track_caller]
+pub fn list_conflicts(response: Result<Response, Rejection>) -> Vec<usize> {
+    let Ok(Response::Admitted(admission)) = response else { panic!("{response:?}") };
+    (0..admission.states.len()).filter(|&index| admission.states[index] == CONFLICT).collect()
 }
 
 pub fn look_up_record(
@@ -102,7 +111,7 @@ fn payment_that_differs_in_any_screened_field_conflicts() {
         },
     ];
     for (index, edit) in changes.into_iter().enumerate() {
-        assert_eq!(admit_edited(edit), Err(Rejection::Conflict(0)), "change {index}");
+        assert_eq!(admit_edited(edit), Ok(CONFLICT), "change {index}");
     }
     let spellings: [fn(&mut PaymentRecord); 3] = [
         |it| it.address_lines = vec!["1 QUAY STREET".into(), "birch timber, ltd.".into()],
@@ -193,10 +202,45 @@ fn two_rows_with_one_id_conflict_even_if_one_has_a_barred_date() {
     let (open, date) = (create_record(&simulation, "a"), curlew_rules::SettlementDate(20_000));
     let barred = PaymentRecord { settlement_date: date.to_string(), ..open.clone() };
     simulation.fix_totals(date);
-    for records in [[&open, &barred], [&barred, &open]] {
-        assert_eq!(submit_once(&mut simulation, GATEWAY, &records), Err(Rejection::Conflict(1)));
+    for records in [[&barred, &open], [&open, &barred]] {
+        assert_eq!(list_conflicts(submit_once(&mut simulation, GATEWAY, &records)), [1]);
+        // Only the first item counts.
+        let lookup = look_up_record(&mut simulation, GATEWAY, &open);
+        assert_eq!(lookup == Ok(Response::Found(None)), records[0] == &barred);
     }
-    assert_eq!(look_up_record(&mut simulation, GATEWAY, &open), Ok(Response::Found(None)));
+}
+
+#[test]
+fn first_item_with_an_id_that_is_not_rejected_binds_it() {
+    for replica_count in [1, 3] {
+        let mut simulation = start_simulation(Config { replica_count, ..Config::new(0, 7) });
+        let [known, new] = ["known", "new"].map(|it| create_record(&simulation, it));
+        let index = simulation.submit_record(known.clone());
+        let accepted = wait_for_state(&mut simulation, index, Wait::Verdict);
+        let tag_with_amount = |record: &PaymentRecord, amount: &str| {
+            tag_payment(&simulation, &PaymentRecord { amount: amount.into(), ..record.clone() })
+        };
+        let invalid = TaggedPayment { is_repetition_only: true, ..tag_with_amount(&new, "1") };
+        let (payments, expected): (Vec<_>, Vec<_>) = [
+            (tag_with_amount(&known, "1"), CONFLICT),
+            (invalid, PaymentState::Refused(RefusalReason::InvalidPayment)),
+            (tag_with_amount(&known, &known.amount), accepted),
+            (tag_with_amount(&new, "2"), PaymentState::Pending),
+            (tag_with_amount(&new, "3"), CONFLICT),
+            (tag_with_amount(&new, "2"), PaymentState::Pending),
+        ]
+        .into_iter()
+        .unzip();
+        let binding = payments[3].clone();
+        match simulation.execute_request(GATEWAY, Request::SubmitPayments(payments)) {
+            Ok(Response::Admitted(admission)) => assert_eq!(admission.states, expected),
+            other => panic!("{other:?}"),
+        }
+        simulation.run_for(2000);
+        assert_eq!((count_accepted(&simulation), simulation.count_interruptions(GATEWAY)), (2, 0));
+        assert!(admit_payment(&mut simulation, binding).unwrap().get_outcome().is_some());
+        assert_eq!(simulation.get_gateway(MEMBER).unwrap().statistics().refused_count, 0);
+    }
 }
 
 #[test]
@@ -209,7 +253,7 @@ fn removal_of_its_counterparty_frees_the_id_of_a_refused_payment() {
         drop_deals(&mut simulation);
         let payment = simulation.submit_record(record);
         assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
-        assert_eq!(admit_payment(&mut simulation, corrected.clone()), Err(Rejection::Conflict(0)));
+        assert_eq!(admit_payment(&mut simulation, corrected.clone()), Ok(CONFLICT));
         remove_member(&mut simulation);
         assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
     }

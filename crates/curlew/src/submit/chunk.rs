@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use curlew_client::api::{PaymentState, PaymentUpdate, Wait};
 use curlew_client::{Client, ClientError};
 use curlew_rules::{MemberId, PaymentRecord};
@@ -13,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::bulk::RequestSplitter;
 use crate::gateways::Gateways;
-use crate::payment_file::{MAX_ERROR_COUNT, Row};
+use crate::payment_file::Row;
 
 /// Below the number of unfinished payments at which a gateway responds with 429.
 const MAX_MEMBER_PAYMENT_COUNT: usize = 45_056;
@@ -111,7 +112,6 @@ impl ChunkSender {
         Ok(ChunkResult { reports, latency: start.elapsed(), error })
     }
 
-    /// A gateway rejects a whole request for one payment, so the others are sent again without it.
     async fn send_request(
         &self,
         member: MemberId,
@@ -121,39 +121,25 @@ impl ChunkSender {
         let client = self.gateways.get_client(member)?;
         let permits = &self.permits[usize::from(member.0)];
         let _permit = permits.acquire_many(request.records.len() as u32).await?;
-        let mut records: Arc<[PaymentRecord]> = std::mem::take(&mut request.records).into();
-        let mut reports: Vec<&mut PaymentReport> = request.reports.iter_mut().collect();
-        for _ in 0..=MAX_ERROR_COUNT {
-            let Err(error) = self.follow_states(client, records.clone(), &mut reports, start).await
-            else {
-                return Ok(());
-            };
-            let rejection = error.get_problem().and_then(|p| Some((p.index?, p.detail.clone())));
-            let Some((index, detail)) = rejection.filter(|(index, _)| *index < reports.len())
-            else {
-                let gateway = client.get_member();
-                return Err(anyhow::Error::new(error).context(format!("gateway {gateway}")));
-            };
-            reports.remove(index).rejection = Some(detail);
-            records = [&records[..index], &records[index + 1..]].concat().into();
-        }
-        anyhow::bail!("gateway {} rejected over {MAX_ERROR_COUNT} payments", client.get_member())
+        let records = std::mem::take(&mut request.records).into();
+        let result = self.follow_states(client, records, &mut request.reports, start).await;
+        result.with_context(|| format!("gateway {}", client.get_member()))
     }
 
     async fn follow_states(
         &self,
         client: &Client,
         records: Arc<[PaymentRecord]>,
-        reports: &mut [&mut PaymentReport],
+        reports: &mut [PaymentReport],
         start: Instant,
     ) -> Result<(), ClientError> {
         let timeout = self.timeout.saturating_sub(start.elapsed());
         let mut batches = client.stream_submission(records, self.wait, timeout);
         while let Some(updates) = batches.try_next().await? {
             let latency = start.elapsed();
-            for PaymentUpdate { index, state, earlier_release } in updates {
-                let report = &mut *reports[index];
-                report.state = state;
+            for PaymentUpdate { index, state, problem, earlier_release } in updates {
+                let report = &mut reports[index];
+                (report.state, report.rejection) = (state, problem.map(|it| it.detail));
                 report.earlier_release |= earlier_release;
                 report.accept_latency =
                     report.accept_latency.or(state.get_position().and(Some(latency)));

@@ -38,7 +38,7 @@ pub struct SubmitOptions {
 }
 
 /// Submits the distinct payments of a checked `file`, and passes their reports to `handle_reports`
-/// in file order. A payment that a gateway rejects is reported in the error instead. After a
+/// in file order. A payment that a gateway rejects is refused, and is also an error. After a
 /// failed request, the payments in flight are finished and the remaining ones are not sent.
 pub async fn submit_file(
     gateways: Arc<Gateways>,
@@ -63,18 +63,21 @@ pub async fn submit_file(
     let mut window = Window::new(options.rate);
     let mut in_flight = FuturesOrdered::new();
     let (mut rejections, mut failure, mut is_sending) = (Vec::new(), None, true);
+    let mut rejection_count = 0;
     loop {
         tokio::select! {
             biased;
             Some(result) = in_flight.next() => {
                 let result: Result<anyhow::Result<ChunkResult>, _> = result;
-                let ChunkResult { mut reports, latency, error } = result??;
+                let ChunkResult { reports, latency, error } = result??;
                 window.record_finish(reports.len(), latency);
                 bar.inc(reports.len() as u64);
-                reports.retain(|PaymentReport { line, rejection, .. }| {
-                    rejections.extend(rejection.as_ref().map(|cause| file.locate_error(*line, cause)));
-                    rejection.is_none()
-                });
+                for PaymentReport { line, rejection, .. } in &reports {
+                    rejection_count += usize::from(rejection.is_some());
+                    if let Some(cause) = rejection.as_ref().filter(|_| rejection_count <= MAX_ERROR_COUNT) {
+                        rejections.push(file.locate_error(*line, cause));
+                    }
+                }
                 handle_reports(&reports)?;
                 failure = failure.or(error);
             }
@@ -91,10 +94,15 @@ pub async fn submit_file(
             },
             else => break,
         }
-        is_sending &= failure.is_none() && rejections.len() <= MAX_ERROR_COUNT;
+        is_sending &= failure.is_none();
     }
 
     let mut errors: Vec<_> = fail_on_errors(rejections).err().into_iter().chain(failure).collect();
+    if rejection_count > MAX_ERROR_COUNT {
+        errors.push(anyhow::anyhow!(
+            "only the first {MAX_ERROR_COUNT} of {rejection_count} rejected payments are listed"
+        ));
+    }
     if source.taken_count < summary.payment_count {
         let unsent_count = summary.payment_count - source.taken_count;
         errors.push(anyhow::anyhow!(

@@ -72,7 +72,7 @@ async fn gateway_rejects_oversized_requests_and_foreign_credentials() {
     for (payments, expected_status) in [
         (vec![valid.clone(); MAX_PAYMENT_COUNT + 1], 413),
         (vec![oversized], 413),
-        (vec![valid.clone(), unknown_member], 422),
+        (vec![unknown_member], 422),
     ] {
         let error = client.submit_payments(payments, Wait::Accepted, TIMEOUT).await.unwrap_err();
         assert_eq!(

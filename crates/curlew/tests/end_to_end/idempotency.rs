@@ -43,7 +43,8 @@ fn resubmission_returns_the_same_results_and_other_content_conflicts() {
         let execution = cluster.run_command("submit conflict.csv --wait --output csv");
         let stdout = execution.expect_error(&["conflict.csv: line 3", "payment_id"]);
         let lines: Vec<_> = stdout.lines().collect();
-        assert_eq!((lines.len(), lines[0]), (2, &*RESULT_COLUMNS.join(",")));
+        assert_eq!((lines.len(), lines[0]), (3, &*RESULT_COLUMNS.join(",")));
+        assert!(lines[2].starts_with("m01,a,refused,,"), "{stdout}");
         assert!(lines[1].starts_with(&format!("m01,{new_id},accepted,")), "{stdout}");
     };
     check_idempotency("before-restart");

@@ -195,3 +195,23 @@ async fn status_of_a_gateway_that_is_not_ready_has_the_policy_in_force() {
     };
     tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
 }
+
+#[test]
+fn each_conflicting_row_is_refused_and_every_other_row_is_submitted() {
+    let cluster = start_replicated_cluster();
+    let create_row = |id: usize, amount| format!("p{id},m01,m02,D,C,{amount},EUR,2027-01-08");
+    // The conflicts exceed the errors that the command lists.
+    cluster
+        .write_payments("p.csv", &Vec::from_iter((0..60).step_by(2).map(|id| create_row(id, 1))));
+    cluster.run_command("submit p.csv").expect_success();
+    cluster.write_payments("p.csv", &Vec::from_iter((0..60).map(|id| create_row(id, 2))));
+    let execution = cluster.run_command("submit p.csv --wait");
+    let output = execution.expect_error(&["line 2", "other content", "20 of 30 rejected"]);
+    let rows: Vec<Value> = serde_json::from_str(&output).unwrap();
+    assert_eq!(rows.len(), 60);
+    for pair in rows.chunks(2) {
+        assert_eq!([&pair[0]["status"], &pair[0]["reason"]], ["refused", "payment_conflict"]);
+        assert_eq!([&pair[1]["status"], &pair[1]["sanctions"]], ["accepted", "pass"]);
+    }
+    cluster.wait_for_listing(60);
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_api::{
     DailyVerdicts, DayReport, DayStatus, ExposurePage, LatestReaudits, ListingFilter, Overview,
     PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
-    ReauditVerdict, TimeRange, TransactionHolders, Verdict,
+    ReauditVerdict, RefusalReason, TimeRange, TransactionHolders, Verdict,
 };
 use curlew_crypto::Hasher;
 use curlew_http::{
@@ -60,17 +60,12 @@ impl GatewayBackend for TestBackend {
         _: Option<u64>,
     ) -> Result<Submission, BackendError> {
         let state = &mut *self.lock_state();
-        for (index, new) in payments.iter().enumerate() {
+        for new in &payments {
             let entry = state.indices_by_id.get(&new.payment_id).map(|&it| &state.entries[it]);
             if let Some(reason) = state.outage
                 && entry.is_none_or(|it| it.state.get_position().is_none())
             {
                 return Err(BackendError::Unavailable(reason.into()));
-            }
-            if let Some(error) =
-                new.error.filter(|_| !state.indices_by_id.contains_key(&new.payment_id))
-            {
-                return Err(BackendError::Invalid { index, error });
             }
         }
         state.request_lengths.push(payments.len());
@@ -78,18 +73,21 @@ impl GatewayBackend for TestBackend {
             state.overload_count -= 1;
             return Err(BackendError::Overloaded);
         }
-        let is_conflict = |new: &NewPayment| {
-            let index = state.indices_by_id.get(&new.payment_id);
-            index.is_some_and(|&index| state.entries[index].payment != new.payment)
-        };
-        if let Some(index) = payments.iter().position(is_conflict) {
-            return Err(BackendError::Conflict { index });
-        }
         let (sender, updates) = mpsc::unbounded_channel();
         let sender = Arc::new(sender);
         let mut states = Vec::with_capacity(payments.len());
-        for (row_index, NewPayment { payment_id, payment, .. }) in payments.into_iter().enumerate()
+        for (row_index, NewPayment { payment_id, payment, error, .. }) in
+            payments.into_iter().enumerate()
         {
+            let rejection = match state.indices_by_id.get(&payment_id) {
+                Some(&index) => (state.entries[index].payment != payment)
+                    .then_some(RefusalReason::PaymentConflict),
+                None => error.map(|_| RefusalReason::InvalidPayment),
+            };
+            if let Some(reason) = rejection {
+                states.push(PaymentState::Refused(reason));
+                continue;
+            }
             let index = *state.indices_by_id.entry(payment_id).or_insert_with(|| {
                 let subscribers = Vec::new();
                 state.entries.push(Entry { payment, state: PaymentState::Pending, subscribers });
@@ -101,7 +99,7 @@ impl GatewayBackend for TestBackend {
             }
             states.push(entry.state);
         }
-        Ok(Submission { states, updates, marked_indices: [].into() })
+        Ok(Submission::new(states, updates))
     }
 
     async fn submit_statements(
@@ -113,13 +111,9 @@ impl GatewayBackend for TestBackend {
             return Err(BackendError::OutdatedStatement { index: 0, is_ambiguous });
         }
         if self.lock_state().is_day_open {
-            let refusal = PaymentState::Refused(curlew_api::RefusalReason::TotalsNotFixed);
-            let (states, updates) =
-                (vec![refusal; 4 * statements.len()], mpsc::unbounded_channel().1);
-            return Ok((
-                vec![Default::default(); statements.len()],
-                Submission { states, updates, marked_indices: [].into() },
-            ));
+            let refusal = PaymentState::Refused(RefusalReason::TotalsNotFixed);
+            let submission = Submission::from_final_states(vec![refusal; 4 * statements.len()]);
+            return Ok((vec![Default::default(); statements.len()], submission));
         }
         let parts = statements.iter().flat_map(|statement| statement.to_transactions(0));
         let payments = parts.map(|payment| {
@@ -295,7 +289,7 @@ impl GatewayBackend for TestBackend {
             let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
             let entry = &state.entries[*index];
             if entry.payment.to_identity_bytes() != new.payment.to_identity_bytes() {
-                return Err(BackendError::Conflict { index: 0 });
+                return Err(BackendError::Conflict);
             }
             let position = entry.state.get_position().ok_or(BackendError::NotAccepted)?;
             Ok(AdviceProof {

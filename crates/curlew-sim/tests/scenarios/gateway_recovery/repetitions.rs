@@ -77,7 +77,7 @@ fn every_process_answers_a_repetition_in_a_ledger_stall() {
             assert_eq!(submit(&payments), expected);
             assert_eq!(
                 submit(&[payments[0].clone(), changed.clone()]),
-                Err(Rejection::Conflict(1))
+                Ok(vec![expected.as_ref().unwrap()[0], crate::idempotency::CONFLICT])
             );
             let result = submit(&[payments[0].clone(), new.clone()]);
             assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");

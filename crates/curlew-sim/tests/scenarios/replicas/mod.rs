@@ -13,7 +13,7 @@ use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
 use crate::idempotency::{
-    create_record, create_submission, look_up_record, submit_once, tag_payment,
+    create_record, create_submission, list_conflicts, look_up_record, submit_once, tag_payment,
 };
 use crate::support::*;
 

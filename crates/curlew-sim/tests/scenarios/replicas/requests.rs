@@ -39,19 +39,23 @@ fn each_batch_is_dealt_by_its_own_process_which_gets_its_votes_and_notices() {
 }
 
 #[test]
-fn conflict_at_one_owner_queues_no_payment_at_another() {
+fn conflict_at_one_owner_affects_no_other_item() {
     let mut simulation = start_replicas();
     let [first, second, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
-    submit_once(&mut simulation, REPLICAS[0], &[&third]).unwrap();
+    let fourth = create_payment(&simulation, REPLICAS[2], "b");
+    simulation.prefer_replica(Some(REPLICAS[1]));
+    let index = simulation.submit_record(third.clone());
     let changed = PaymentRecord { amount: "1".into(), ..third };
-    let result = submit_once(&mut simulation, REPLICAS[1], &[&first, &second, &changed]);
-    assert_eq!(result, Err(Rejection::Conflict(2)));
+    let result = submit_once(&mut simulation, REPLICAS[1], &[&first, &second, &changed, &fourth]);
+    assert_eq!(list_conflicts(result), [2]);
+    // The client that waits for the id's own content is not interrupted.
+    assert!(wait_for_state(&mut simulation, index, Wait::Verdict).get_outcome().is_some());
     simulation.run_for(2000);
-    assert_eq!(count_accepted(&simulation), 1);
+    assert_eq!((count_accepted(&simulation), simulation.count_interruptions(REPLICAS[1])), (4, 0));
 }
 
 #[test]
-fn one_of_two_concurrent_conflicting_requests_is_admitted_whole() {
+fn one_of_two_concurrent_conflicting_items_is_admitted() {
     let mut simulation = start_replicas();
     let shared = create_payment(&simulation, REPLICAS[2], "shared");
     let handles = [0, 1].map(|index| {
@@ -60,10 +64,34 @@ fn one_of_two_concurrent_conflicting_requests_is_admitted_whole() {
         simulation
             .send_request(REPLICAS[index], create_submission(&simulation, &[&own, &contested]))
     });
-    let rejections = handles.map(|handle| simulation.wait_for_response(handle).err());
-    assert_eq!(Vec::from_iter(rejections.into_iter().flatten()), [Rejection::Conflict(1)]);
+    let conflicts = handles.map(|handle| list_conflicts(simulation.wait_for_response(handle)));
+    assert_eq!(conflicts.concat(), [1]);
     simulation.run_for(2000);
-    assert_eq!(count_accepted(&simulation), 2);
+    assert_eq!(count_accepted(&simulation), 3);
+}
+
+#[test]
+fn overload_states_that_nothing_is_queued_only_if_no_other_owner_takes_part() {
+    let mut simulation = start_replicas();
+    let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    simulation.begin_fault(Fault::LedgerStall);
+    let template = tag_payment(&simulation, &third);
+    let create_filler = |number: usize| {
+        let mut filler = template.clone();
+        // The shard does not depend on these bytes.
+        filler.id_tag.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        filler
+    };
+    let fillers = (0..curlew_gateway::MAX_PENDING_COUNT).map(create_filler).collect();
+    simulation.execute_request(REPLICAS[2], Request::SubmitPayments(fillers)).unwrap();
+    assert_eq!(submit_once(&mut simulation, REPLICAS[1], &[&third]), Err(Rejection::Overloaded));
+    let result = submit_once(&mut simulation, REPLICAS[1], &[&first, &third]);
+    assert!(
+        matches!(result, Err(Rejection::NotReady(reason)) if reason.contains("may be queued")),
+        "{result:?}"
+    );
+    let lookup = look_up_record(&mut simulation, REPLICAS[0], &first);
+    assert_eq!(lookup, Ok(Response::Found(Some(PaymentState::Pending))));
 }
 
 #[test]
@@ -82,26 +110,25 @@ fn concurrent_requests_conflict_only_if_both_have_other_message_references() {
                     create_submission(&simulation, &[&records[index]]),
                 )
             });
-            let rejections = handles.map(|handle| simulation.wait_for_response(handle).err());
-            let rejections = Vec::from_iter(rejections.into_iter().flatten());
-            assert_eq!(rejections, [Rejection::Conflict(0)][..expected_count], "{references:?}");
+            let conflicts = handles.map(|it| list_conflicts(simulation.wait_for_response(it)));
+            assert_eq!(conflicts.concat().len(), expected_count, "{references:?}");
             simulation.run_for(2000);
         }
         let result = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
-        assert_eq!(usize::from(result.is_err()), expected_count, "{references:?}");
+        assert_eq!(list_conflicts(result).len(), expected_count, "{references:?}");
     }
     assert_eq!(count_accepted(&simulation), 4);
 }
 
 #[test]
-fn owner_that_falls_behind_after_its_reservation_admits_its_part() {
+fn owner_that_falls_behind_admits_one_content() {
     let mut simulation = start_replicas();
-    let [first, shared, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    let records @ [_, shared, _] = &REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
     let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
     let ledger_nodes = list_ledger_nodes(&simulation);
     simulation.begin_fault(Fault::OneWayPartition(ledger_nodes, vec![REPLICAS[1]]));
     let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
-    let request = create_submission(&simulation, &[&first, &shared, &third]);
+    let request = create_submission(&simulation, &records.each_ref());
     let earlier = simulation.send_request(REPLICAS[0], request);
     submit_payment(&mut simulation, OTHER_MEMBER);
     simulation.run_for(250);
@@ -110,111 +137,97 @@ fn owner_that_falls_behind_after_its_reservation_admits_its_part() {
     simulation.end_fault(pause);
     simulation.run_for(250);
     simulation.end_all_faults();
-    let rejections = [earlier, later].map(|handle| simulation.wait_for_response(handle).err());
-    assert_eq!(rejections, [None, Some(Rejection::Conflict(0))]);
+    let conflicts = [earlier, later].map(|it| list_conflicts(simulation.wait_for_response(it)));
+    assert_eq!(conflicts, [vec![], vec![0]]);
     assert_eq!(heal_and_count_accepted(&mut simulation), 4);
 }
 
-/// Kills an owner between the two phases of an array. While the coordinator is paused for `pause_ms`, a client
-/// keeps submitting other content under the id that the owner had reserved. Returns the array and its rejection.
-fn interrupt_array_with_conflict(
-    pause_ms: u64,
-    is_standby_restarted: bool,
-) -> (Simulation, [PaymentRecord; 3], Option<Rejection>) {
-    let mut simulation = start_replicas();
-    let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
-    // The third process is the standby of these shards.
-    let shared = (0..100)
-        .map(|index| create_payment(&simulation, REPLICAS[1], &format!("shared{index}-")))
-        .find(|record| tag_payment(&simulation, record).get_shard().index() % 6 == 1)
-        .unwrap();
-    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
-    let request = create_submission(&simulation, &[&first, &shared, &third]);
-    let handle = simulation.send_request(REPLICAS[0], request);
-    simulation.run_for(150);
-    simulation.begin_fault(Fault::Pause(REPLICAS[1]));
-    simulation.end_fault(pause);
-    simulation.run_for(150);
-    kill_replica(&mut simulation, REPLICAS[1]);
-    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
-    let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
-    if is_standby_restarted {
-        let crash = kill_replica(&mut simulation, REPLICAS[2]);
-        simulation.end_fault(crash);
-    }
-    for _ in 0..pause_ms / 1000 {
-        simulation.send_request(REPLICAS[2], create_submission(&simulation, &[&changed]));
-        simulation.run_for(1000);
-    }
-    simulation.end_fault(pause);
-    let rejection = simulation.wait_for_response(handle).err();
-    (simulation, [first, shared, third], rejection)
-}
-
-#[test]
-fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() {
-    let (mut simulation, _, rejection) = interrupt_array_with_conflict(7000, true);
+/// Ends the faults and retries the array `records`, whose second id another client has used for the amount 1.
+/// Checks that the id has one accepted content, and that each item's result is its own.
+#[track_caller]
+fn assert_one_content_is_accepted(mut simulation: Simulation, records: [PaymentRecord; 3]) {
+    heal_and_count_accepted(&mut simulation);
+    submit_once(&mut simulation, REPLICAS[0], &records.each_ref()).unwrap();
     assert_eq!(heal_and_count_accepted(&mut simulation), 3);
-    assert!(
-        matches!(rejection, Some(Rejection::NotReady(reason)) if reason.contains("may be queued")),
-        "{rejection:?}"
-    );
+    let changed = PaymentRecord { amount: "1".into(), ..records[1].clone() };
+    let [array, single] = [&records.each_ref()[..], &[&changed]].map(|records| {
+        match submit_once(&mut simulation, REPLICAS[2], records) {
+            Ok(Response::Admitted(admission)) => admission.states,
+            other => panic!("{other:?}"),
+        }
+    });
+    let mut states = [array[0], array[2], array[1], single[0]];
+    states[2..].sort_by_key(|it| it.is_rejection());
+    assert!(states[..3].iter().all(|it| it.get_outcome().is_some()), "{states:?}");
+    assert_eq!(states[3], crate::idempotency::CONFLICT);
 }
 
 #[test]
-fn array_is_queued_atomically_although_an_owner_dies_between_its_phases() {
-    // The longer pause outlasts the request's timeout.
-    for pause_ms in [3000, 15_000] {
-        let (mut simulation, records, _) = interrupt_array_with_conflict(pause_ms, false);
-        simulation.run_for(3000);
-        submit_once(&mut simulation, REPLICAS[2], &records.each_ref()).unwrap();
-        assert_eq!(heal_and_count_accepted(&mut simulation), 3);
-        let changed = PaymentRecord { amount: "1".into(), ..records[1].clone() };
-        assert_eq!(
-            submit_once(&mut simulation, REPLICAS[2], &[&changed]),
-            Err(Rejection::Conflict(0))
-        );
+fn array_has_a_result_for_each_item_although_its_coordinator_and_an_owner_fail() {
+    // The longer pauses outlast the request's timeout.
+    for case @ (pause_ms, is_standby_restarted) in
+        [(3000, false), (7000, true), (15_000, false), (60_000, false)]
+    {
+        let mut simulation = start_replicas();
+        let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+        // The third process is the standby of these shards.
+        let shared = (0..100)
+            .map(|index| create_payment(&simulation, REPLICAS[1], &format!("shared{index}-")))
+            .find(|record| tag_payment(&simulation, record).get_shard().index() % 6 == 1)
+            .unwrap();
+        simulation.begin_fault(Fault::Pause(REPLICAS[1]));
+        let request = create_submission(&simulation, &[&first, &shared, &third]);
+        let handle = simulation.send_request(REPLICAS[0], request);
+        simulation.run_for(300);
+        kill_replica(&mut simulation, REPLICAS[1]);
+        let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
+        let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
+        if is_standby_restarted {
+            let crash = kill_replica(&mut simulation, REPLICAS[2]);
+            simulation.end_fault(crash);
+        }
+        for _ in 0..pause_ms / 1000 {
+            simulation.send_request(REPLICAS[2], create_submission(&simulation, &[&changed]));
+            simulation.run_for(1000);
+        }
+        simulation.end_fault(pause);
+        match simulation.wait_for_response(handle) {
+            Err(Rejection::NotReady(_)) => {}
+            response => assert_eq!(list_conflicts(response), [1], "{case:?}"),
+        }
+        assert_one_content_is_accepted(simulation, [first, shared, third]);
     }
 }
 
-/// Submits other content under the id of `records[1]` to its owner for 8 s, ends the faults, and retries the array.
-fn assert_retry_is_admitted_after_conflict(
-    mut simulation: Simulation,
-    records: [PaymentRecord; 3],
-) {
+/// Submits other content under the id of `records[1]` to its owner for 8 s.
+fn submit_other_content(simulation: &mut Simulation, records: &[PaymentRecord; 3]) {
     let changed = PaymentRecord { amount: "1".into(), ..records[1].clone() };
     for _ in 0..8 {
         simulation.run_for(1000);
-        simulation.send_request(REPLICAS[1], create_submission(&simulation, &[&changed]));
+        simulation.send_request(REPLICAS[1], create_submission(simulation, &[&changed]));
     }
-    assert!(count_accepted(&simulation) > 0);
-    simulation.end_all_faults();
-    simulation.run_for(3000);
-    assert_eq!(submit_once(&mut simulation, REPLICAS[0], &records.each_ref()).err(), None);
-    assert_eq!(heal_and_count_accepted(&mut simulation), 3);
+    assert!(count_accepted(simulation) > 0);
 }
 
 #[test]
-fn array_is_queued_atomically_although_a_link_fails_between_its_phases() {
+fn array_has_a_result_for_each_item_although_a_link_loses_one_part() {
     let mut simulation = start_replicas();
     let records = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
-    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
-    simulation.send_request(REPLICAS[0], create_submission(&simulation, &records.each_ref()));
-    simulation.run_for(150);
-    // The commit is lost before the coordinator detects the failure.
+    // The call is lost before the coordinator detects the failure.
     simulation
         .set_frame_filter(|sender, recipient, _| (sender, recipient) != (REPLICAS[0], REPLICAS[1]));
-    simulation.end_fault(pause);
+    simulation.send_request(REPLICAS[0], create_submission(&simulation, &records.each_ref()));
     simulation.run_for(150);
     let peers = [list_ledger_nodes(&simulation), vec![REPLICAS[1]]].concat();
     simulation.begin_fault(Fault::OneWayPartition(vec![REPLICAS[0]], peers.clone()));
     simulation.begin_fault(Fault::OneWayPartition(peers, vec![REPLICAS[0]]));
     deliver_all_frames(&mut simulation);
-    assert_retry_is_admitted_after_conflict(simulation, records);
+    submit_other_content(&mut simulation, &records);
+    assert_one_content_is_accepted(simulation, records);
 }
 
 #[test]
-fn array_is_queued_atomically_although_an_owner_restarts_without_its_coordinator() {
+fn array_has_a_result_for_each_item_although_an_owner_restarts_without_its_coordinator() {
     let mut simulation = start_replicas();
     let records = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
     let ledger_nodes = list_ledger_nodes(&simulation);
@@ -225,43 +238,21 @@ fn array_is_queued_atomically_although_an_owner_restarts_without_its_coordinator
     simulation.run_for(300);
     simulation.end_fault(partition);
     simulation.end_fault(crash);
-    assert_retry_is_admitted_after_conflict(simulation, records);
+    submit_other_content(&mut simulation, &records);
+    assert_one_content_is_accepted(simulation, records);
 }
 
 #[test]
-fn id_of_a_rejected_array_is_free_after_a_takeover() {
+fn item_beside_a_conflict_is_resumed_after_a_takeover() {
     let mut simulation = start_replicas();
     let [first, second, _] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
-    let [other_first, other_second] =
-        [&first, &second].map(|it| PaymentRecord { amount: "1".into(), ..it.clone() });
+    let other_first = PaymentRecord { amount: "1".into(), ..first.clone() };
     submit_once(&mut simulation, REPLICAS[0], &[&other_first]).unwrap();
-    assert_eq!(
-        submit_once(&mut simulation, REPLICAS[0], &[&first, &second]),
-        Err(Rejection::Conflict(0))
-    );
+    assert_eq!(list_conflicts(submit_once(&mut simulation, REPLICAS[0], &[&first, &second])), [0]);
     kill_replica(&mut simulation, REPLICAS[1]);
-    submit_once(&mut simulation, REPLICAS[2], &[&other_second]).unwrap();
-}
-
-fn assert_rejected_array_has_no_accepted_part(pause_ms: u64, is_standby_restarted: bool) {
-    let (mut simulation, records, _) =
-        interrupt_array_with_conflict(pause_ms, is_standby_restarted);
-    let accepted_count = heal_and_count_accepted(&mut simulation);
-    let retry = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
-    assert_eq!(retry, Err(Rejection::Conflict(1)));
-    assert_eq!(accepted_count, 1, "a part of the rejected array is accepted");
-}
-
-#[test]
-#[should_panic(expected = "a part of the rejected array is accepted")]
-fn known_issue_array_is_queued_atomically_although_its_coordinator_and_an_owner_fail() {
-    assert_rejected_array_has_no_accepted_part(60_000, false);
-}
-
-#[test]
-#[should_panic(expected = "a part of the rejected array is accepted")]
-fn known_issue_array_is_queued_atomically_although_no_reachable_process_has_its_lock() {
-    assert_rejected_array_has_no_accepted_part(7000, true);
+    simulation.run_for(10_000);
+    assert_eq!(count_accepted(&simulation), 2);
+    assert_eq!(list_conflicts(submit_once(&mut simulation, REPLICAS[2], &[&first, &second])), [0]);
 }
 
 #[test]
@@ -334,9 +325,9 @@ fn repetition_of_payments_with_verdicts_needs_no_owner_in_a_ledger_stall() {
                     other => panic!("delay_ms is {delay_ms}: {other:?}"),
                 }
                 let result = submit_once(&mut simulation, replica, &[&records[0], &changed]);
-                assert_eq!(result, Err(Rejection::Conflict(1)));
+                assert_eq!(list_conflicts(result), [1]);
                 let result = submit_once(&mut simulation, replica, &with_references.each_ref());
-                assert_eq!(result, Err(Rejection::Conflict(1)));
+                assert_eq!(list_conflicts(result), [1]);
             }
         }
         assert_eq!(heal_and_count_accepted(&mut simulation), 3);

@@ -53,7 +53,12 @@ pub struct Proxy {
 fn parse_outcome(subject: &Subject, status: u16, body: &Value) -> Option<String> {
     match (subject, status) {
         (_, 429 | 503) => None,
-        (Subject::Advice(..), 200) => Some(body.to_string()),
+        (Subject::Advice(..), 200) => {
+            // This mark describes the gateway at the time of the request, and not the advice.
+            let mut receipt = body.as_object()?.clone();
+            receipt.retain(|key, value| key != "reaudits" || *value != json!({"incomplete": true}));
+            Some(json!(receipt).to_string())
+        }
         (Subject::Advice(..), 409) if body["type"] == "/problems/advice-replayed" => {
             Some("replayed".into())
         }

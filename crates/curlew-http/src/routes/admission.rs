@@ -1,0 +1,183 @@
+//! Validates the items of a submission, and has the valid ones queued. An item's error affects no other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use curlew_api::{
+    PaymentRecord, PaymentState, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
+};
+use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
+
+use crate::body::JsonBody;
+use crate::error::ApiError;
+use crate::gateway::Gateway;
+use crate::parsing::{MalformedPayment, RecordList, parse_payments};
+use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
+
+/// A larger body takes half a millisecond to validate, which would delay the runtime's other tasks.
+const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
+
+/// The errors of items, by their index in the request.
+pub(super) type Rejections = BTreeMap<usize, ApiError>;
+
+/// The items of a request after their admission.
+pub(super) struct Admission {
+    /// It has a state for each item, also for the rejected ones.
+    pub submission: Submission,
+    pub rejections: Rejections,
+    /// That of each item, or none if the response is streamed.
+    pub payment_ids: Vec<String>,
+    pub is_array: bool,
+}
+
+/// The items of a request before their admission.
+#[derive(Default)]
+struct ValidatedItems {
+    /// Those without one of `rejections`, in order.
+    payments: Vec<NewPayment>,
+    rejections: Rejections,
+    /// The [`NewPayment::error`] of each payment that has one.
+    errors: BTreeMap<usize, PaymentError>,
+    payment_ids: Vec<String>,
+    is_array: bool,
+}
+
+/// Validates and queues the payments of `body`.
+pub(super) async fn admit_payments<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    body: JsonBody,
+    query: SubmitQuery,
+    is_streamed: bool,
+) -> Result<Admission, ApiError> {
+    let body = Arc::new(body);
+    let admit = || admit_by_present_view(gateway, body.clone(), query, is_streamed);
+    let admission = admit().await?;
+    if !admission.rejections.values().any(ApiError::depends_on_ledger) {
+        return Ok(admission);
+    }
+    // An outdated roster or policy must reject no payment.
+    gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+    admit().await.map_err(ApiError::hide_overload)
+}
+
+/// Like [`admit_payments`], by the gateway's present view of the ledger.
+async fn admit_by_present_view<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    body: Arc<JsonBody>,
+    query: SubmitQuery,
+    is_streamed: bool,
+) -> Result<Admission, ApiError> {
+    let readiness = gateway.backend.get_policy().map(|(_, policy)| policy);
+    let items = prepare_items(gateway, body, readiness.clone().ok(), is_streamed).await;
+    let ValidatedItems { payments, mut rejections, errors, payment_ids, is_array } =
+        items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
+    let submission = if payments.is_empty() {
+        Ok(Submission::from_final_states(Vec::new()))
+    } else {
+        if query.wait == Wait::None && readiness.is_ok() {
+            gateway.await_backend(gateway.backend.synchronize_states()).await?;
+        }
+        gateway.await_backend(gateway.backend.submit_payments(payments, query.as_of)).await
+    };
+    if !submission.as_ref().is_ok_and(is_final) {
+        readiness?;
+    }
+    let mut submission = submission?;
+    submission.insert_refusals(rejections.keys().map(|&it| (it, RefusalReason::InvalidPayment)));
+    for (index, state) in submission.states.iter().enumerate() {
+        let error = match state.get_refusal_reason() {
+            Some(RefusalReason::PaymentConflict) => Some(BackendError::Conflict.into()),
+            Some(RefusalReason::InvalidPayment) => errors.get(&index).map(|&error| error.into()),
+            _ => None,
+        };
+        rejections.extend(error.map(|error| (index, error)));
+    }
+    Ok(Admission { submission, rejections, payment_ids, is_array })
+}
+
+/// Whether `submission` rests only on acceptances, so that a gateway that is not ready may serve it.
+fn is_final(Submission { states, .. }: &Submission) -> bool {
+    let conflict = PaymentState::Refused(RefusalReason::PaymentConflict);
+    !states.is_empty() && states.iter().all(|it| it.get_position().is_some() || *it == conflict)
+}
+
+/// Parses and validates `body`. Without a `policy`, payments are valid only as repetitions.
+async fn prepare_items<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    body: Arc<JsonBody>,
+    policy: Option<Arc<Policy>>,
+    is_streamed: bool,
+) -> Result<ValidatedItems, ApiError> {
+    let is_small = body.text.len() <= MAX_INLINE_BODY_BYTES;
+    let gateway = gateway.clone();
+    let prepare = move || {
+        let list = parse_payments(&body.text)?;
+        Ok(validate_items(&gateway.config, policy.as_deref(), list, is_streamed))
+    };
+    if is_small {
+        return prepare();
+    }
+    tokio::task::spawn_blocking(prepare).await.map_err(BackendError::from)?
+}
+
+fn validate_items(
+    config: &ApiConfig,
+    policy: Option<&Policy>,
+    RecordList { records, is_array }: RecordList<Result<PaymentRecord, MalformedPayment>>,
+    is_streamed: bool,
+) -> ValidatedItems {
+    let payments = Vec::with_capacity(records.len());
+    let mut items = ValidatedItems { payments, is_array, ..Default::default() };
+    for (index, item) in records.into_iter().enumerate() {
+        let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.payment_id);
+        items.payment_ids.extend((!is_streamed).then(|| payment_id.clone()));
+        match item.map_err(|it| it.error).and_then(|it| validate_payment(config, policy, it)) {
+            Ok(payment) => {
+                items.errors.extend(payment.error.map(|error| (index, error)));
+                items.payments.push(payment);
+            }
+            Err(error) => drop(items.rejections.insert(index, error)),
+        }
+    }
+    items
+}
+
+fn validate_payment(
+    config: &ApiConfig,
+    policy: Option<&Policy>,
+    record: PaymentRecord,
+) -> Result<NewPayment, ApiError> {
+    let placeholder_check = record.check_placeholders();
+    let allows_larger_class = record.allow_larger_size_class;
+    let mut payment = convert_own_payment(config, record)?;
+    let fault = PaymentFault::CurrencyWithoutLimits(payment.payment.currency);
+    let policy = policy.ok_or(PaymentError::new("currency", fault));
+    let size_class = policy.and_then(|policy| {
+        policy.select_size_class(&payment.payment, config.size_class, allows_larger_class)
+    });
+    payment.payment.size_class = size_class.unwrap_or(config.size_class);
+    Ok(NewPayment { error: placeholder_check.and(size_class).err(), ..payment })
+}
+
+/// Validates `record` as a payment that this gateway's member sends.
+pub(super) fn convert_own_payment(
+    config: &ApiConfig,
+    record: PaymentRecord,
+) -> Result<NewPayment, ApiError> {
+    let payment = record.to_payment(&config.directory.borrow())?;
+    check_own_member(config, payment.member)
+        .map_err(|detail| Problem::new(ProblemKind::InvalidPayment, detail).with_field("member"))?;
+    Ok(NewPayment {
+        payment_id: record.payment_id,
+        address_lines: record.address_lines,
+        payment,
+        error: None,
+    })
+}
+
+/// Fails with the detail of a problem unless `member` runs this gateway.
+pub(super) fn check_own_member(config: &ApiConfig, member: MemberId) -> Result<(), String> {
+    let describe =
+        || format!("member: is not {}, which runs this gateway", config.get_member_name());
+    (member == config.member).then_some(()).ok_or_else(describe)
+}
