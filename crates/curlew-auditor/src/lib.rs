@@ -252,6 +252,9 @@ impl Auditor {
             (NodeId::Gateway(member), Message::StoreVotes(batch, votes)) => {
                 self.store_votes(member, sender, batch, votes);
             }
+            (NodeId::Gateway(_), Message::Ping(sent_ms)) => {
+                self.outbox.send(sender, &Message::Pong(sent_ms));
+            }
             (NodeId::Gateway(member), Message::GetHeldBatches { request_ms }) => {
                 self.send_held_batches(member, sender, request_ms);
             }

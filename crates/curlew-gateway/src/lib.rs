@@ -132,7 +132,7 @@ impl Gateway {
         timers.set(Timer::Tick, 0);
         Ok(Self {
             keys,
-            submissions: Submissions::default(),
+            submissions: Submissions::new(&ledger),
             durability: VerdictDurability::load(index)?,
             replicas: Replicas::new(replicas, node_index),
             totals: TotalsFetcher::open(member, index)?,
@@ -157,7 +157,10 @@ impl Gateway {
                 self.ledger.connected_auditors.insert(auditor);
                 self.submissions.resend_deals(auditor, &mut self.outbox);
             }
-            NodeId::Auditor(auditor) => drop(self.ledger.connected_auditors.remove(&auditor)),
+            NodeId::Auditor(auditor) => {
+                self.ledger.connected_auditors.remove(&auditor);
+                self.submissions.handle_disconnection(auditor);
+            }
             _ => {
                 if let Some((_, replica)) =
                     peer.as_replica().filter(|it| it.0 == self.ledger.member)
@@ -228,6 +231,9 @@ impl Gateway {
             (NodeId::Auditor(auditor), Message::Totals(date, shares)) => {
                 self.totals.handle_reply(&self.ledger.network, auditor, date, &shares);
             }
+            (NodeId::Auditor(auditor), Message::Pong(sent_ms)) => {
+                self.submissions.handle_pong(now_ms, auditor, sent_ms);
+            }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.submissions.queue_votes(now_ms, auditor, votes, &mut self.ledger);
             }
@@ -262,7 +268,7 @@ impl Gateway {
         if self.ledger.session == Session::Opening {
             self.send_claim(now_ms);
         }
-        self.submissions.start_submissions(now, &self.ledger);
+        self.submissions.start_submissions(now, &self.ledger, &mut self.outbox);
         if self.submissions.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
             self.submissions.count_queued_votes(now_ms, &mut self.ledger);
         }
@@ -279,7 +285,7 @@ impl Gateway {
             self.ledger.activity.suspend_measurement();
         }
         self.ledger.follower.handle_timeout(now_ms, &mut self.outbox);
-        self.submissions.resend_submissions(now, &mut self.ledger, &mut self.outbox);
+        self.submissions.handle_tick(now, &mut self.ledger, &mut self.outbox);
         self.durability_context().advance_acceptance_relay(now_ms)?;
         self.ledger.handle_catch_up_tick(now_ms, &mut self.outbox)?;
         self.replica_context().handle_replica_tick(now_ms)?;
@@ -292,10 +298,7 @@ impl Gateway {
         let Self { timers, ledger, submissions, totals, .. } = self;
         timers.set(Timer::Block, ledger.follower.poll_block_timeout());
         timers.set(Timer::Totals, totals.get_due_time());
-        timers.set(
-            Timer::Submission,
-            submissions.payments.pipeline.get_due_time(ledger.follower.get_block_time()),
-        );
+        timers.set(Timer::Submission, submissions.get_submission_due_time(ledger));
         timers.set(Timer::Votes, submissions.get_vote_due_time());
         timers.set(Timer::Publication, submissions.get_publication_due_time());
     }
@@ -308,6 +311,12 @@ impl Gateway {
     /// Removes and returns the frames to send.
     pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
         self.outbox.take()
+    }
+
+    /// Removes and returns the peers whose connections must be aborted, because their queues hold deals that the
+    /// ledger has refused.
+    pub fn poll_aborted_connections(&mut self) -> Vec<NodeId> {
+        self.submissions.take_congested_auditors().into_iter().map(NodeId::Auditor).collect()
     }
 
     /// Removes and returns the jobs to run.
@@ -386,6 +395,12 @@ impl Gateway {
     pub fn start_draining(&mut self) {
         self.replicas.start_draining();
         self.timers.set(Timer::Tick, 0);
+    }
+
+    /// Makes the gateway commit to `byte_count` bytes of shares without having measured its link.
+    #[cfg(feature = "byzantine")]
+    pub fn set_initial_window(&mut self, byte_count: usize) {
+        self.submissions.set_initial_window(byte_count);
     }
 
     fn send_claim(&mut self, now_ms: u64) {

@@ -95,6 +95,11 @@ impl Gateway {
         &self.ledger.suspended
     }
 
+    /// Returns the congestion window: the most bytes of deals that may be committed and undecided.
+    pub fn get_window_bytes(&self) -> usize {
+        self.submissions.get_window_bytes()
+    }
+
     /// The counters.
     pub fn statistics(&self) -> GatewayStatistics {
         self.submissions.payments.statistics

@@ -301,6 +301,11 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
         auditors: Vec<AuditorId>,
     },
+    /// From a gateway to an auditor: the sender's local time. The reply shows that every earlier frame of the
+    /// connection has arrived.
+    Ping(u64),
+    /// From an auditor: the reply to [`Self::Ping`], with the same value.
+    Pong(u64),
 }
 
 /// The number of writes to a gateway's advice log, under randomized authenticated encryption with its

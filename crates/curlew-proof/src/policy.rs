@@ -4,15 +4,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use curlew_crypto::vector::dot_words;
-use curlew_crypto::{Element, Extension};
+use curlew_crypto::{Element, Extension, Seat};
 use curlew_rules::{BUCKET_COUNT, Policy, SizeClass};
 
+use crate::bundle::get_message_length;
 use crate::layout::Layout;
 
 /// A policy with the polynomial of each bucket, whose roots are the bucket's listed fingerprints.
 pub struct CompiledPolicy {
     policy: Arc<Policy>,
     layouts: [Layout; SizeClass::ALL.len()],
+    dealt_lengths: [usize; SizeClass::ALL.len()],
     /// The coefficients of all polynomials, lowest degree first.
     coefficients: Vec<Element>,
     /// The index in `coefficients` at which each bucket starts, then their total length.
@@ -42,12 +44,26 @@ impl CompiledPolicy {
         let layouts = SizeClass::ALL.map(|size_class| {
             Layout::new(size_class.key_count(), policy.member_count(), policy.largest_bucket_size())
         });
-        Self { policy, layouts, coefficients, offsets }
+        let dealt_lengths = layouts.each_ref().map(|layout| {
+            Seat::ALL
+                .map(|seat| {
+                    get_message_length(1, [(layout, seat)].into_iter())
+                        - get_message_length(0, [].into_iter())
+                })
+                .iter()
+                .sum()
+        });
+        Self { policy, layouts, dealt_lengths, coefficients, offsets }
     }
 
     /// The policy that was compiled.
     pub fn policy(&self) -> &Arc<Policy> {
         &self.policy
+    }
+
+    /// Returns the bytes that one transaction of `size_class` adds to the messages for its 7 holders.
+    pub fn get_dealt_length(&self, size_class: SizeClass) -> usize {
+        self.dealt_lengths[size_class as usize]
     }
 
     pub(crate) fn get_layout(&self, size_class: SizeClass) -> &Layout {

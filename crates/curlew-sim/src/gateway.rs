@@ -239,7 +239,8 @@ impl Simulation {
         });
         let outputs: Vec<_> = outputs.collect();
         let (frames, client_outputs) = (machine.poll_frames(), machine.poll_client_outputs());
-        let timeout_ms = machine.poll_timeout();
+        let (aborted_peers, timeout_ms) =
+            (machine.poll_aborted_connections(), machine.poll_timeout());
         let commands = machine.poll_advice_commands();
         if !commands.is_empty() {
             node.advice_log.commands.extend(commands);
@@ -252,6 +253,11 @@ impl Simulation {
             self.handle_client_output(sender, output);
         }
         let router_timeout_ms = self.route_gateway_frames(sender, now_ms, frames);
+        for peer in aborted_peers {
+            self.paths.discard_queue((sender, peer), self.scheduler.now_ms);
+            self.links.abort_connection((sender, peer));
+            self.update_connections();
+        }
         self.finish_round(sender, Vec::new(), timeout_ms.min(router_timeout_ms));
     }
 
@@ -263,6 +269,15 @@ impl Simulation {
     /// Returns the state machine of the process `gateway`, unless it is down or paused.
     pub fn get_replica(&self, gateway: NodeId) -> Option<&Gateway> {
         self.gateways[&gateway].machine.as_ref().filter(|_| self.processes[&gateway].is_running())
+    }
+
+    /// Lets the running process `gateway` commit to thousands of payments at once, as it does under steady load.
+    pub fn open_window(&mut self, gateway: NodeId) {
+        self.get_gateway_node(gateway)
+            .machine
+            .as_mut()
+            .expect(PROCESS_RUNS)
+            .set_initial_window(1 << 30);
     }
 
     /// Does what SIGTERM does to `gateway`, unless it is down.

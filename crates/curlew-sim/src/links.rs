@@ -57,6 +57,12 @@ impl Links {
         }
     }
 
+    /// Drops the frames in transit, and restarts the connection. [`Self::update_connections`] must follow.
+    pub fn abort_connection(&mut self, pair: (NodeId, NodeId)) {
+        let link = self.links.get_mut(&pair).expect("a node aborts only its connections");
+        (link.is_broken, link.last_arrival_ms) = (link.is_connected, 0);
+    }
+
     /// Adds or removes a partition of one direction. [`Self::update_connections`] must follow.
     pub fn set_blocked(&mut self, pair: (NodeId, NodeId), is_blocked: bool) {
         if let Some(link) = self.links.get_mut(&pair) {

@@ -1,6 +1,6 @@
 //! How long data takes from one node to another: distance, bandwidth and packet loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use curlew_messages::{Network, NodeId};
 use rand::Rng;
@@ -45,13 +45,59 @@ struct Path {
     idle_ms: f64,
 }
 
-/// By sender and recipient, the paths that do not have the default conditions.
-pub(crate) struct Paths(BTreeMap<(NodeId, NodeId), Path>);
+/// The link that all paths of one sender share. Frames to auditors leave in one queue. Others get the fair
+/// share of their own TCP connection, and delay that queue.
+#[derive(Default)]
+struct Uplink {
+    megabits_per_second: f64,
+    /// When the queued bytes will have been sent.
+    idle_ms: f64,
+    /// By recipient, when each queued frame will have been sent, and how long it occupies the link.
+    queues: BTreeMap<NodeId, VecDeque<(f64, f64)>>,
+}
+
+impl Uplink {
+    /// Queues `byte_count` bytes for `recipient` at `now_ms`, and returns when they will have been sent.
+    fn send_bytes(&mut self, now_ms: f64, recipient: NodeId, byte_count: usize) -> f64 {
+        self.remove_sent_frames(now_ms);
+        let sending_ms = byte_count as f64 / (125.0 * self.megabits_per_second);
+        self.idle_ms = self.idle_ms.max(now_ms) + sending_ms;
+        let shared_ms = sending_ms * (self.queues.len() + 1) as f64;
+        let queue = self.queues.entry(recipient).or_default();
+        let end_ms = match recipient {
+            NodeId::Auditor(_) => self.idle_ms,
+            _ => self.idle_ms.min(queue.back().map_or(now_ms, |it| it.0) + shared_ms),
+        };
+        queue.push_back((end_ms, sending_ms));
+        end_ms
+    }
+
+    fn discard_queue(&mut self, now_ms: f64, recipient: NodeId) {
+        self.remove_sent_frames(now_ms);
+        let frames = self.queues.remove(&recipient).into_iter().flatten();
+        self.idle_ms -= frames.map(|(end_ms, it)| it.min(end_ms - now_ms)).sum::<f64>();
+    }
+
+    fn remove_sent_frames(&mut self, now_ms: f64) {
+        self.queues.retain(|_, queue| {
+            while queue.pop_front_if(|&mut (end_ms, _)| end_ms <= now_ms).is_some() {}
+            !queue.is_empty()
+        });
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Paths {
+    /// By sender and recipient, the paths that do not have the default conditions.
+    paths: BTreeMap<(NodeId, NodeId), Path>,
+    /// By sender, the uplinks that have a limit.
+    uplinks: BTreeMap<NodeId, Uplink>,
+}
 
 impl Paths {
     /// Gives `conditions` to every path between two parties of `network`.
     pub fn new(network: &Network, conditions: LinkConditions) -> Self {
-        let mut paths = Self(BTreeMap::new());
+        let mut paths = Self::default();
         for sender in network.nodes().filter(|_| conditions != LinkConditions::default()) {
             for recipient in network.nodes().filter(|&it| !network.is_same_party(sender, it)) {
                 paths.set_conditions((sender, recipient), conditions);
@@ -61,11 +107,24 @@ impl Paths {
     }
 
     pub fn set_conditions(&mut self, pair: (NodeId, NodeId), conditions: LinkConditions) {
-        self.0.entry(to_key(pair)).or_default().conditions = conditions;
+        self.paths.entry(to_key(pair)).or_default().conditions = conditions;
+    }
+
+    /// Limits what `sender` sends to other parties from now on. Queued bytes keep their times.
+    pub fn limit_uplink(&mut self, sender: NodeId, megabits_per_second: f64) {
+        self.uplinks.entry(sender.to_identity()).or_default().megabits_per_second =
+            megabits_per_second;
+    }
+
+    /// Discards the bytes that the path has not sent at `now_ms`.
+    pub fn discard_queue(&mut self, pair: (NodeId, NodeId), now_ms: u64) {
+        let key @ (sender, recipient) = to_key(pair);
+        self.paths.entry(key).and_modify(|path| path.idle_ms = 0.0);
+        self.uplinks.entry(sender).and_modify(|it| it.discard_queue(now_ms as f64, recipient));
     }
 
     pub fn get_conditions(&self, pair: (NodeId, NodeId)) -> LinkConditions {
-        self.0.get(&to_key(pair)).map(|path| path.conditions).unwrap_or_default()
+        self.paths.get(&to_key(pair)).map(|path| path.conditions).unwrap_or_default()
     }
 
     /// Queues `byte_count` bytes at `now_ms`, and returns how long they take to arrive.
@@ -76,10 +135,16 @@ impl Paths {
         byte_count: usize,
         random: &mut impl Rng,
     ) -> u64 {
-        let Some(Path { conditions, idle_ms }) = self.0.get_mut(&to_key(pair)) else { return 0 };
+        let key @ (sender, recipient) = to_key(pair);
+        let uplink = self.uplinks.get_mut(&sender).filter(|_| sender != recipient);
+        let start_ms =
+            uplink.map_or(now_ms as f64, |it| it.send_bytes(now_ms as f64, recipient, byte_count));
+        let Some(Path { conditions, idle_ms }) = self.paths.get_mut(&key) else {
+            return start_ms.round() as u64 - now_ms;
+        };
         let sending_ms =
             conditions.megabits_per_second.map_or(0.0, |rate| byte_count as f64 / (125.0 * rate));
-        *idle_ms = idle_ms.max(now_ms as f64) + sending_ms;
+        *idle_ms = idle_ms.max(start_ms) + sending_ms;
         let queueing_ms = idle_ms.round() as u64 - now_ms;
         queueing_ms + conditions.delay_ms + conditions.draw_repair_delay_ms(byte_count, random)
     }
@@ -107,7 +172,7 @@ mod tests {
     /// Returns the delays of `frame_count` frames of `byte_count` bytes that are sent at once.
     fn list_delays(conditions: LinkConditions, frame_count: usize, byte_count: usize) -> Vec<u64> {
         let pair = (NodeId::Ledger(FirmId(0)), NodeId::Ledger(FirmId(1)));
-        let (mut paths, mut random) = (Paths(BTreeMap::new()), ChaCha8Rng::seed_from_u64(0));
+        let (mut paths, mut random) = (Paths::default(), ChaCha8Rng::seed_from_u64(0));
         paths.set_conditions(pair, conditions);
         (0..frame_count).map(|_| paths.transmit_bytes(pair, 7, byte_count, &mut random)).collect()
     }

@@ -214,6 +214,11 @@ impl Simulation {
         false
     }
 
+    /// Limits all that `sender` sends to other nodes. The processes of a gateway share that limit.
+    pub fn limit_uplink(&mut self, sender: NodeId, megabits_per_second: f64) {
+        self.paths.limit_uplink(sender, megabits_per_second);
+    }
+
     /// Sets the `conditions` of the link from `sender` to `recipient`.
     pub fn set_link_conditions(
         &mut self,

@@ -47,7 +47,7 @@ struct Buffers {
 
 struct Connection<'a, P> {
     link: &'a Arc<Link<P>>,
-    session: Box<Session>,
+    session: &'a mut Session,
     decoder: Decoder,
     long_frame_permits: PollSemaphore,
     /// Held from the middle of a long frame until the caller has taken its message.
@@ -64,7 +64,7 @@ struct Connection<'a, P> {
 /// Exchanges frames until the connection fails.
 pub(crate) async fn run_connection<P: PeerId>(
     link: &Arc<Link<P>>,
-    mut session: Box<Session>,
+    session: &mut Session,
     ticks: TickSchedule,
 ) -> Result<Infallible, ConnectionError> {
     // `write_frames` bounds the ciphertext that rustls holds.

@@ -170,6 +170,12 @@ impl<P: PeerId> Endpoint<P> {
         self.with_link(peer, Arc::clone)?.send_with_backpressure(message).await
     }
 
+    /// Ends the connection to `peer`, if it has one, and discards all that is unsent, also in the kernel.
+    /// A new connection follows as after any failure.
+    pub fn abort_connection(&self, peer: P) {
+        let _ = self.with_link(peer, |link| link.abort_request.notify_waiters());
+    }
+
     /// Returns whether `peer` has an authenticated connection.
     pub fn is_connected(&self, peer: P) -> bool {
         self.with_link(peer, |link| link.is_connected()).unwrap_or(false)

@@ -40,6 +40,8 @@ pub(crate) enum ConnectionError {
     Closed,
     #[error("replaced by a new connection")]
     Replaced,
+    #[error("its send queue was too far behind")]
+    Aborted,
     #[error("{operation} timed out after {timeout:?}")]
     Timeout { operation: &'static str, timeout: Duration },
     #[error(

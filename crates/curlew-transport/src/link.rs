@@ -37,6 +37,8 @@ pub(crate) struct Link<P> {
     pub(crate) peer: Peer<P>,
     /// Shared by the instances of the peer's key.
     pub(crate) long_frame_permits: Arc<Semaphore>,
+    /// Signalled to abort the current connection.
+    pub(crate) abort_request: Notify,
     state: Mutex<State>,
     /// Signalled when the send queue falls below its reserve or the connection closes.
     queue_space: Notify,
@@ -72,8 +74,8 @@ impl<P: PeerId> Link<P> {
         events: mpsc::UnboundedSender<Delivery<P>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (state, queue_space) = Default::default();
-        Self { peer, long_frame_permits, state, queue_space, events, metrics }
+        let (abort_request, state, queue_space) = Default::default();
+        Self { peer, long_frame_permits, abort_request, state, queue_space, events, metrics }
     }
 
     pub(crate) fn is_connected(&self) -> bool {

@@ -79,6 +79,13 @@ impl Socket {
         stream.peer_addr().is_ok_and(|address| !address.ip().to_canonical().is_loopback())
     }
 
+    /// Makes the drop of the socket reset the connection. Otherwise the kernel would still send its buffer.
+    pub(crate) fn discard_unsent_bytes(&self) {
+        if let Stream::Direct(stream) = &self.stream {
+            let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
+        }
+    }
+
     /// Delays all further bytes by `delay` in each direction.
     pub(crate) fn add_delay(self, delay: Duration) -> io::Result<Self> {
         let stream = match self.stream {

@@ -94,6 +94,7 @@ pub(crate) async fn supervise_link<P: PeerId>(
             false => Poll::Pending,
         })
         .await;
+        let abort_request = link.abort_request.notified();
         link.mark_connected();
         let start = Instant::now();
         let error = tokio::select! {
@@ -102,8 +103,13 @@ pub(crate) async fn supervise_link<P: PeerId>(
                 replacement = Some(session);
                 ConnectionError::Replaced
             }
-            Err(error) = run_connection(&link, session, services.ticks) => error,
+            () = abort_request => ConnectionError::Aborted,
+            Err(error) = run_connection(&link, &mut session, services.ticks) => error,
         };
+        if matches!(error, ConnectionError::Aborted) {
+            session.socket.discard_unsent_bytes();
+        }
+        drop(session);
         link.mark_disconnected();
         if !link.peer.is_transient {
             services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));

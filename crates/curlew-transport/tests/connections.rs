@@ -265,3 +265,22 @@ fn host_name_is_dialed_while_the_blocking_threads_are_occupied() {
         assert_eq!(dialer.receive_event().await, Event::Connected(0));
     });
 }
+
+#[tokio::test]
+async fn aborted_connection_drops_its_queue_and_restarts() {
+    let (mut first, mut second) = start_connected_pair().await;
+    // The receiver takes no event, so most of these stay in the queue and in the kernel.
+    for _ in 0..400 {
+        second.endpoint.send(0, vec![0; 100_000].into()).unwrap();
+    }
+    second.endpoint.abort_connection(0);
+    assert_eq!(second.receive_event().await, Event::Disconnected(0));
+    let mut message_count = 0;
+    while first.receive_event().await != Event::Connected(1) {
+        message_count += 1;
+    }
+    assert!(message_count < 200, "{message_count} messages arrived");
+    assert_eq!(second.receive_event().await, Event::Connected(0));
+    second.endpoint.send(0, vec![1].into()).unwrap();
+    assert_eq!(first.receive_event().await, Event::Message(1, vec![1].into()));
+}

@@ -3,6 +3,7 @@
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
+use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{Batch, Event};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::Calendar;
@@ -10,6 +11,7 @@ use curlew_messages::message::Outbox;
 use curlew_messages::{LaneDraws, Network};
 
 use super::Submissions;
+use super::congestion::UplinkTimeout;
 use super::jobs::{DealJob, Dealt, Job};
 use super::own_batch::{EventReference, OwnBatch};
 use crate::error::GatewayError;
@@ -41,6 +43,16 @@ impl Submissions {
         if payments.is_empty() {
             return Ok(());
         }
+        let byte_count =
+            records.iter().map(|it| policy.compiled.get_dealt_length(it.terms.size_class)).sum();
+        let unordered_bytes = self.payments.pipeline.count_unordered_bytes();
+        self.congestion.record_ordering(
+            now,
+            batch.first_position,
+            records.len(),
+            byte_count,
+            unordered_bytes,
+        );
         let (header, beacon) = (&block.result.header, block.beacon());
         self.jobs.push(Job::Deal(DealJob {
             height: header.height,
@@ -86,22 +98,42 @@ impl Submissions {
         change: Change<'_>,
         calendar: &Calendar,
     ) {
-        let mut own_batch = self.own_batches.get_mut(&change.record.first_position);
+        let BatchRecord { first_position, accepted, is_closed, .. } = *change.record;
+        if let Some(timeout) =
+            self.congestion.record_decisions(now, first_position, accepted.len(), is_closed)
+        {
+            self.handle_uplink_timeout(first_position, timeout);
+        }
+        let mut own_batch = self.own_batches.get_mut(&first_position);
         if let Some(own_batch) = &mut own_batch {
             own_batch.count.verdicts.merge(&change.record.verdicts);
             if let Some((_, acceptance)) = reference.event().get_acceptance() {
                 own_batch.record_acceptance(reference.clone(), acceptance.indices);
-                let accepted_count = (change.indices & acceptance.indices).len();
-                self.payments.pipeline.record_delay(accepted_count, own_batch.ordered_at, now);
             }
             if let Event::Voted { verdicts, .. } = reference.event() {
                 own_batch.add_recording(reference.clone(), verdicts.indices());
             }
-            if change.record.is_closed {
+            if is_closed {
                 own_batch.discard_deals();
             }
         }
         self.payments.apply_change(now.time_ms, calendar, change, own_batch.as_deref());
+    }
+
+    /// Excuses the refusals of `batch`. If its deals are still queued, they would delay every retry, and only
+    /// the end of a connection empties the kernel's part of that queue. The later batches are behind them, and
+    /// would fill it again.
+    fn handle_uplink_timeout(&mut self, batch: u64, timeout: UplinkTimeout) {
+        let UplinkTimeout { is_single_payment, queued_holders } = timeout;
+        for (&first_position, own_batch) in self.own_batches.range_mut(batch..) {
+            if first_position == batch {
+                own_batch.is_uplink_late |= !is_single_payment;
+            } else if own_batch.dealer.is_some() && !queued_holders.is_empty() {
+                own_batch.is_uplink_late = true;
+                own_batch.discard_deals();
+            }
+        }
+        self.congested_auditors.extend(queued_holders);
     }
 
     /// Adds the acceptances that the counted verdicts imply. The verdicts themselves are served only
@@ -111,7 +143,7 @@ impl Submissions {
         if let Some(change) = ledger.index_writer.add_acceptances(batch, &own_batch.count.verdicts)
         {
             own_batch.discard_deals_if_complete(change.record.accepted);
-            self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
+            self.congestion.record_decisions(now, batch, change.record.accepted.len(), false);
             ledger.activity.record_change(&change);
             self.payments.apply_change(now.time_ms, &ledger.calendar, change, Some(own_batch));
         }

@@ -1,6 +1,7 @@
 //! The main path of an admitted payment: it is committed, ordered and dealt, and its votes are counted.
 
 mod batches;
+mod congestion;
 mod deal_frame;
 pub(crate) mod dealer;
 pub(crate) mod jobs;
@@ -8,9 +9,9 @@ pub(crate) mod own_batch;
 pub(crate) mod payments;
 pub(crate) mod pipeline;
 pub(crate) mod placeholders;
+mod round_trips;
 mod substitutes;
 mod votes;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,12 +19,14 @@ use std::sync::Arc;
 use curlew_api::PaymentState;
 use curlew_follower::pacing::Now;
 use curlew_indexer::SessionId;
+use curlew_messages::NodeId;
 use curlew_messages::block::Header;
 use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::BarReason;
-use curlew_messages::message::Outbox;
+use curlew_messages::message::{Message, Outbox};
 
+use self::congestion::CongestionController;
 use self::jobs::{Job, JobOutput, Output};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
@@ -38,13 +41,15 @@ use crate::ledger::sessions::Session;
 const PUBLICATION_INTERVAL_MS: u64 = 8;
 
 /// The payments and batches of this process.
-#[derive(Default)]
 pub(crate) struct Submissions {
     /// Loaded when the session opens.
     group_keys: Arc<GroupKeys>,
     pub(crate) payments: Payments,
     /// The unsettled batches of this process, by first position.
     pub(crate) own_batches: BTreeMap<u64, OwnBatch>,
+    congestion: CongestionController,
+    /// The auditors whose connections are to be aborted.
+    congested_auditors: BTreeSet<AuditorId>,
     vote_queue: VoteQueue,
     /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
     late_auditors: BTreeSet<AuditorId>,
@@ -53,6 +58,30 @@ pub(crate) struct Submissions {
 }
 
 impl Submissions {
+    pub(crate) fn new(ledger: &LedgerView) -> Self {
+        let timeout_ms = ledger.network.genesis().parameters.acceptance_timeout_ms;
+        Self {
+            group_keys: Arc::default(),
+            payments: Payments::default(),
+            own_batches: BTreeMap::new(),
+            congestion: CongestionController::new(timeout_ms, ledger.replica_config.count),
+            congested_auditors: BTreeSet::new(),
+            vote_queue: VoteQueue::default(),
+            late_auditors: BTreeSet::new(),
+            publication_due_ms: 0,
+            jobs: Vec::new(),
+        }
+    }
+
+    #[cfg(feature = "byzantine")]
+    pub(crate) fn set_initial_window(&mut self, byte_count: usize) {
+        self.congestion.set_initial_window(byte_count);
+    }
+
+    pub(crate) fn get_window_bytes(&self) -> usize {
+        self.congestion.window_bytes()
+    }
+
     /// The number of payments that are neither accepted nor finally refused.
     pub(crate) fn pending_count(&self) -> usize {
         self.payments.pipeline.pending_count()
@@ -76,7 +105,7 @@ impl Submissions {
     }
 
     /// Starts the commit jobs that are due.
-    pub(crate) fn start_submissions(&mut self, now: Now, ledger: &LedgerView) {
+    pub(crate) fn start_submissions(&mut self, now: Now, ledger: &LedgerView, outbox: &mut Outbox) {
         let (Session::Open(number), Some(policy)) = (ledger.session, ledger.follower.policy())
         else {
             return;
@@ -85,21 +114,52 @@ impl Submissions {
         let pipeline = &mut self.payments.pipeline;
         pipeline.apply_roster(&ledger.network);
         let jobs = std::iter::from_fn(|| {
-            pipeline.poll_commit_job(now, ledger.member, session, policy, &self.group_keys)
+            pipeline.poll_commit_job(
+                now,
+                ledger.member,
+                session,
+                policy,
+                &self.group_keys,
+                &mut self.congestion,
+            )
         });
         self.jobs.extend(jobs.map(Job::Commit));
+        if self.congestion.poll_round_trip_ping(now.time_ms, pipeline.count_unordered_bytes()) {
+            send_pings(now.time_ms, &ledger.connected_auditors, outbox);
+        }
     }
 
-    /// Sends the submissions again that the ledger is late with.
-    pub(crate) fn resend_submissions(
-        &mut self,
-        now: Now,
-        ledger: &mut LedgerView,
-        outbox: &mut Outbox,
-    ) {
+    /// Returns when [`Self::start_submissions`] starts one without further input.
+    pub(crate) fn get_submission_due_time(&self, ledger: &LedgerView) -> Option<u64> {
+        self.payments.pipeline.get_due_time(ledger.follower.get_block_time(), &self.congestion)
+    }
+
+    /// Sends the submissions again that the ledger is late with, and pings the holders of overdue batches.
+    pub(crate) fn handle_tick(&mut self, now: Now, ledger: &mut LedgerView, outbox: &mut Outbox) {
         for entry in self.payments.pipeline.poll_resubmissions(now) {
             ledger.follower.broadcast_entry(now.time_ms, entry, outbox);
         }
+        let list_holders = |batch| {
+            let own_batch =
+                self.own_batches.get(&batch).filter(|it| !it.assignment.committees.is_empty())?;
+            let holders = own_batch.assignment.committees.iter().flat_map(|it| it.auditors());
+            Some(holders.filter(|it| ledger.connected_auditors.contains(it)).collect())
+        };
+        let unordered_bytes = self.payments.pipeline.count_unordered_bytes();
+        let recipients = self.congestion.handle_tick(now.time_ms, unordered_bytes, list_holders);
+        send_pings(now.time_ms, &recipients, outbox);
+    }
+
+    pub(crate) fn handle_pong(&mut self, now_ms: u64, auditor: AuditorId, sent_ms: u64) {
+        self.congestion.handle_pong(now_ms, auditor, sent_ms);
+    }
+
+    pub(crate) fn handle_disconnection(&mut self, auditor: AuditorId) {
+        self.congestion.handle_disconnection(auditor);
+    }
+
+    pub(crate) fn take_congested_auditors(&mut self) -> BTreeSet<AuditorId> {
+        std::mem::take(&mut self.congested_auditors)
     }
 
     pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
@@ -162,5 +222,11 @@ impl Submissions {
         }
         self.payments.statistics.publication_count += 1;
         Ok(std::mem::take(&mut self.payments.updates))
+    }
+}
+
+fn send_pings(now_ms: u64, auditors: &BTreeSet<AuditorId>, outbox: &mut Outbox) {
+    for &auditor in auditors {
+        outbox.send(NodeId::Auditor(auditor), &Message::Ping(now_ms));
     }
 }

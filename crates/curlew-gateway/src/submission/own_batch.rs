@@ -89,6 +89,8 @@ pub(crate) struct OwnBatch {
     pub(super) admission_times_ms: Vec<u64>,
     pub(crate) ordered_at: Now,
     pub(super) dealt_ms: u64,
+    /// Whether its deals waited too long in this gateway's uplink. A refusal then costs no attempt.
+    pub(super) is_uplink_late: bool,
     policy_version: u64,
     ordering: EventReference,
     acceptance: Option<(EventReference, IndexSet)>,
@@ -119,6 +121,7 @@ impl OwnBatch {
             admission_times_ms,
             ordered_at,
             dealt_ms: ordered_at.time_ms,
+            is_uplink_late: false,
             policy_version,
             ordering,
             acceptance: None,

@@ -15,13 +15,13 @@ use curlew_messages::Network;
 use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use curlew_messages::shards::ShardSet;
-use curlew_proof::CommittedPayment;
+use curlew_proof::{CommittedPayment, CompiledPolicy};
 use curlew_rules::MemberId;
 use foldhash::HashMap;
 
+use super::congestion::CongestionController;
 use super::jobs::{CommitJob, Committed};
 use super::placeholders::NO_PAYMENT_DATE;
-use super::window::Window;
 use crate::keys::GroupKeys;
 use crate::tags::TaggedPayment;
 
@@ -51,6 +51,8 @@ struct OutstandingSubmission {
     policy_version: u64,
     start_ms: u64,
     id_tags: Vec<Tag>,
+    /// The size of its deals.
+    byte_count: usize,
     has_placeholders: bool,
     /// The output of the commit job, and when to send it again.
     committed: Option<(Committed, Timeout)>,
@@ -69,7 +71,6 @@ pub(crate) struct Pipeline {
     last_submission_ms: u64,
     /// When the last 3 blocks arrived, in that order.
     block_times_ms: [u64; 3],
-    window: Window,
     /// The shards of the current session. Every payment that is not ordered is in one of them.
     shards: ShardSet,
     /// The payments that were removed undecided, because another process owns their shards.
@@ -183,13 +184,9 @@ impl Pipeline {
         id_tags
     }
 
-    fn count_in_flight(&self) -> usize {
-        self.payments.len() - self.queue.len()
-    }
-
-    /// Records that `accepted_count` payments were ordered and accepted at the ends of `span`.
-    pub(crate) fn record_delay(&mut self, accepted_count: usize, ordered_at: Now, now: Now) {
-        self.window.record_delay(accepted_count, self.count_in_flight(), ordered_at, now);
+    /// Returns the size of the deals of the submissions that the ledger has yet to order.
+    pub(super) fn count_unordered_bytes(&self) -> usize {
+        self.submissions.values().map(|it| it.byte_count).sum()
     }
 
     pub(crate) fn record_block(&mut self, now_ms: u64) {
@@ -204,36 +201,65 @@ impl Pipeline {
 
     /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
     /// submission nor a lone payment waits.
-    pub(crate) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
+    pub(super) fn get_due_time(
+        &self,
+        block_time_ms: u64,
+        congestion: &CongestionController,
+    ) -> Option<u64> {
         if !self.placeholder_queue.is_empty() {
             return self.submissions.is_empty().then_some(0);
-        } else if self.submissions.values().next().is_some_and(|it| it.has_placeholders) {
+        } else if self.submissions.values().next().is_some_and(|it| it.has_placeholders)
+            || self.queue.is_empty()
+        {
             return None;
         }
+        let (paced_ms, _) = congestion.get_allowance(self.count_unordered_bytes())?;
         let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
-        (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
-            let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
-            // Submissions slow down only once the next block is late.
-            let lateness_ms = sent_ms.saturating_sub(block_time_ms + interval_ms);
-            let delay_ms = (lateness_ms.max(interval_ms / MAX_SUBMISSIONS_PER_BLOCK))
-                .clamp(MIN_SUBMISSION_INTERVAL_MS, RESUBMISSION_INTERVAL_MS);
-            if is_full { 0 } else { sent_ms + delay_ms }
-        })
+        let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
+        // Submissions slow down only once the next block is late.
+        let lateness_ms = sent_ms.saturating_sub(block_time_ms + interval_ms);
+        let delay_ms = (lateness_ms.max(interval_ms / MAX_SUBMISSIONS_PER_BLOCK))
+            .clamp(MIN_SUBMISSION_INTERVAL_MS, RESUBMISSION_INTERVAL_MS);
+        Some(paced_ms.max(if is_full { 0 } else { sent_ms + delay_ms }))
     }
 
-    pub(crate) fn poll_commit_job(
+    /// Returns how many queued payments first reach `allowed_bytes` or fill a submission, and their bytes.
+    fn measure_submission(&self, policy: &CompiledPolicy, allowed_bytes: usize) -> (usize, usize) {
+        let (mut payment_count, mut byte_count) = (0, 0);
+        for id_tag in self.queue.iter().take(MAX_SUBMISSION_SIZE) {
+            // The commit job drops a payment that has no terms.
+            let terms = policy.policy().get_public_terms(&self.payments[id_tag].tagged.payment);
+            byte_count += terms.map_or(0, |terms| policy.get_dealt_length(terms.size_class));
+            payment_count += 1;
+            if byte_count >= allowed_bytes {
+                break;
+            }
+        }
+        (payment_count, byte_count)
+    }
+
+    pub(super) fn poll_commit_job(
         &mut self,
         now: Now,
         member: MemberId,
         session: SessionId,
         policy: &LoadedPolicy,
         group_keys: &Arc<GroupKeys>,
+        congestion: &mut CongestionController,
     ) -> Option<CommitJob> {
-        self.get_due_time(now.block_time_ms).filter(|&due_ms| now.time_ms >= due_ms)?;
+        self.get_due_time(now.block_time_ms, congestion).filter(|&due_ms| now.time_ms >= due_ms)?;
         self.last_submission_ms = now.time_ms;
         let has_placeholders = !self.placeholder_queue.is_empty();
-        let queue = if has_placeholders { &mut self.placeholder_queue } else { &mut self.queue };
-        let id_tags: Vec<_> = queue.drain(..queue.len().min(MAX_SUBMISSION_SIZE)).collect();
+        let (queue, (payment_count, byte_count)) = if has_placeholders {
+            let payment_count = self.placeholder_queue.len().min(MAX_SUBMISSION_SIZE);
+            (&mut self.placeholder_queue, (payment_count, 0))
+        } else {
+            let (_, allowed_bytes) = congestion.get_allowance(self.count_unordered_bytes())?;
+            let size = self.measure_submission(&policy.compiled, allowed_bytes);
+            (&mut self.queue, size)
+        };
+        let id_tags: Vec<_> = queue.drain(..payment_count).collect();
+        congestion.record_submission(now.time_ms, byte_count, self.count_unordered_bytes());
         let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
         for id_tag in &id_tags {
             let pending = self.payments.get_mut(id_tag).expect("a queued payment is pending");
@@ -247,6 +273,7 @@ impl Pipeline {
             policy_version,
             start_ms: now.time_ms,
             id_tags,
+            byte_count,
             has_placeholders,
             committed: None,
         };

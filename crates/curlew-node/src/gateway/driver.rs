@@ -261,6 +261,9 @@ impl Driver {
         }
         frames.into_iter().for_each(|(peer, frame)| self.router.send_frame(now_ms, peer, frame));
         send_frames(&self.endpoint, self.router.poll_frames(now_ms));
+        for peer in self.gateway.poll_aborted_connections() {
+            self.endpoint.abort_connection(peer);
+        }
         for command in self.gateway.poll_advice_commands() {
             let _ = self.advice_commands.send(command);
         }
@@ -304,6 +307,11 @@ fn describe_status(driver @ Driver { gateway, .. }: &Driver, now_ms: u64) -> Nod
             "pending_payments",
             "Payments neither accepted nor refused",
             gateway.pending_count() as u64,
+        ),
+        Sample::gauge(
+            "congestion_window_bytes",
+            "The most bytes of shares that may be committed and undecided",
+            gateway.get_window_bytes() as u64,
         ),
         Sample::gauge(
             "owned_shards",

@@ -11,6 +11,8 @@ use crate::support::*;
 #[test]
 fn undecided_payments_of_another_member_shrink_no_anonymity_set() {
     let (mut simulation, partitioned) = (start_simulation(Config::new(0, 7)), MemberId(2));
+    simulation.open_window(GATEWAY);
+    simulation.open_window(NodeId::Gateway(partitioned));
     simulation.set_frame_filter(move |sender, _, frame| {
         sender != NodeId::Gateway(partitioned)
             || !matches!(codec::decode(frame), Ok(Message::Deal(_)))

@@ -65,6 +65,7 @@ fn block_involves_one_auditor_of_each_firm_however_large_the_firms_are() {
 #[test]
 fn large_block_spreads_over_several_lanes() {
     let mut simulation = start_simulation(create_config());
+    simulation.open_window(GATEWAY);
     let stall = simulation.begin_fault(Fault::LedgerStall);
     simulation.submit_payments(MEMBER, 3000, 0);
     simulation.run_for(2000);

@@ -9,6 +9,7 @@ mod archiver_reads;
 mod availability;
 mod certificates;
 mod cheating;
+mod congestion;
 mod deal_groups;
 mod distance;
 mod draw;

@@ -1,0 +1,434 @@
+//! The congestion controller: how many bytes of deals a gateway has between commitment and decision.
+//!
+//! An ordered transaction that waits in a queue runs into the ledger's deadline, and its work is
+//! lost. The window therefore follows the queueing delay of acceptance, and excess load waits
+//! uncommitted. See docs/protocol.md#congestion-control and journal/congestion-control.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_follower::pacing::Now;
+use curlew_messages::genesis::AuditorId;
+
+use super::round_trips::RoundTrips;
+
+/// The window shrinks when queueing takes longer than both of these. Like the deadline, the target
+/// stretches with slow blocks, which a smaller window would not speed up.
+const TARGET_DELAY_MS: f64 = 700.0;
+const TARGET_DELAY_BLOCKS: f64 = 4.0;
+/// It also shrinks beyond this delay, since load can be what makes the blocks slow.
+const MAX_DELAY_MS: f64 = 1500.0;
+/// Takes 2.1 s at 1 Mbit/s. While the window is larger, the uplink is not suspected of delaying less than this.
+const MIN_PROBED_BYTES: f64 = (256 << 10) as f64;
+/// Takes 1.7 s at 20 Mbit/s. A member's processes divide it, since they may share an uplink.
+const INITIAL_WINDOW_BYTES: f64 = (4 << 20) as f64;
+/// Bounds the memory for shares.
+const MAX_WINDOW_BYTES: f64 = (1 << 30) as f64;
+/// A batch that is accepted in time opens the window to what the link sends in this long.
+const JUMP_DURATION_MS: f64 = 1000.0;
+/// A shorter queueing delay is mostly the error of the round trips.
+const MIN_QUEUEING_DELAY_MS: f64 = 30.0;
+/// The unused part of the window halves in this time, since the link may have changed.
+const IDLE_HALF_LIFE_MS: f64 = 2000.0;
+/// The windows that may be submitted in one acceptance delay. Without pacing, a slow link would get
+/// each window as one batch, and be idle while the next is ordered.
+const PACING_GAIN: f64 = 1.25;
+/// Keeps one late acceptance from holding back the next submissions.
+const MAX_PACING_DELAY_MS: f64 = 1000.0;
+/// The share of the pace that one submission can take.
+const PACING_QUANTUM_MS: f64 = 150.0;
+/// How much of a late wake-up the pace makes up for.
+const PACING_CREDIT_MS: f64 = 50.0;
+
+/// An ordered batch that is undecided.
+struct Flight {
+    ordered_at: Now,
+    transaction_count: usize,
+    undecided_count: usize,
+    transaction_bytes: f64,
+    /// The bytes in flight at its ordering.
+    load_bytes: f64,
+    /// The most bytes in flight since then.
+    peak_bytes: f64,
+    /// The least slack of the batches that were decided since its ordering. A small batch that follows a
+    /// large one has a short delay, although the load is high.
+    least_slack: f64,
+    is_sampled: bool,
+    probe: Option<Probe>,
+}
+
+/// The pings behind the deals of an overdue batch.
+struct Probe {
+    sent_ms: u64,
+    holder_count: usize,
+    /// The holders that have neither replied nor disconnected.
+    awaited: BTreeSet<AuditorId>,
+    /// Whether the deals were still queued at two thirds of the acceptance timeout.
+    has_timed_out: bool,
+}
+
+impl Probe {
+    /// Whether most holders lack their deals, which no minority of faulty ones can feign.
+    fn is_queued(&self) -> bool {
+        2 * self.awaited.len() > self.holder_count
+    }
+}
+
+/// The closing of a batch whose deals waited too long in this gateway's uplink.
+pub(super) struct UplinkTimeout {
+    /// Whether it was the only payment in flight, so that no smaller window can help it.
+    pub(super) is_single_payment: bool,
+    /// The holders that still lack their deals, if they are the majority.
+    pub(super) queued_holders: BTreeSet<AuditorId>,
+}
+
+pub(super) struct CongestionController {
+    acceptance_timeout_ms: u64,
+    initial_bytes: f64,
+    window_bytes: f64,
+    /// By first position.
+    flights: BTreeMap<u64, Flight>,
+    round_trips: RoundTrips,
+    /// The delay of the latest sample, or 0.
+    pacing_delay_ms: f64,
+    paced_until_ms: f64,
+    last_tick_ms: u64,
+}
+
+impl CongestionController {
+    pub(super) fn new(acceptance_timeout_ms: u64, replica_count: usize) -> Self {
+        let initial_bytes = INITIAL_WINDOW_BYTES / replica_count as f64;
+        Self {
+            acceptance_timeout_ms,
+            initial_bytes,
+            window_bytes: initial_bytes,
+            flights: BTreeMap::new(),
+            round_trips: RoundTrips::default(),
+            pacing_delay_ms: 0.0,
+            paced_until_ms: 0.0,
+            last_tick_ms: 0,
+        }
+    }
+
+    #[cfg(feature = "byzantine")]
+    pub(super) fn set_initial_window(&mut self, byte_count: usize) {
+        (self.initial_bytes, self.window_bytes) = (byte_count as f64, byte_count as f64);
+    }
+
+    pub(super) fn window_bytes(&self) -> usize {
+        self.window_bytes as usize
+    }
+
+    /// Here and below, `unordered_bytes` are those of the submissions that the ledger has yet to order.
+    fn count_bytes_in_flight(&self, unordered_bytes: usize) -> f64 {
+        let ordered =
+            self.flights.values().map(|it| it.undecided_count as f64 * it.transaction_bytes);
+        unordered_bytes as f64 + ordered.sum::<f64>()
+    }
+
+    /// Returns the earliest time of the next submission and its size, which its last payment may exceed.
+    /// Returns `None` while the window is full.
+    pub(super) fn get_allowance(&self, unordered_bytes: usize) -> Option<(u64, usize)> {
+        let free_bytes = self.window_bytes - self.count_bytes_in_flight(unordered_bytes);
+        let byte_count = free_bytes.min(PACING_QUANTUM_MS * self.get_pacing_rate()) as usize;
+        (free_bytes > 0.0).then_some((self.paced_until_ms as u64, byte_count))
+    }
+
+    /// In bytes per millisecond; infinite before the first sample.
+    fn get_pacing_rate(&self) -> f64 {
+        PACING_GAIN * self.window_bytes / self.pacing_delay_ms
+    }
+
+    /// Records a submission of `byte_count` bytes, which `unordered_bytes` does not include.
+    pub(super) fn record_submission(
+        &mut self,
+        now_ms: u64,
+        byte_count: usize,
+        unordered_bytes: usize,
+    ) {
+        let load_bytes = self.count_bytes_in_flight(unordered_bytes + byte_count);
+        self.flights.values_mut().for_each(|it| it.peak_bytes = it.peak_bytes.max(load_bytes));
+        self.paced_until_ms = self.paced_until_ms.max(now_ms as f64 - PACING_CREDIT_MS)
+            + byte_count as f64 / self.get_pacing_rate();
+    }
+
+    /// Records that `batch` is ordered, with `transaction_count` transactions and `byte_count` bytes of deals.
+    pub(super) fn record_ordering(
+        &mut self,
+        now: Now,
+        batch: u64,
+        transaction_count: usize,
+        byte_count: usize,
+        unordered_bytes: usize,
+    ) {
+        let load_bytes = self.count_bytes_in_flight(unordered_bytes) + byte_count as f64;
+        let flight = Flight {
+            ordered_at: now,
+            transaction_count,
+            undecided_count: transaction_count,
+            transaction_bytes: byte_count as f64 / transaction_count as f64,
+            load_bytes,
+            peak_bytes: load_bytes,
+            least_slack: 1.0,
+            is_sampled: false,
+            probe: None,
+        };
+        self.flights.insert(batch, flight);
+    }
+
+    /// Records that `accepted_count` transactions of `batch` are accepted so far. If it `is_closed`, the
+    /// others are refused.
+    pub(super) fn record_decisions(
+        &mut self,
+        now: Now,
+        batch: u64,
+        accepted_count: usize,
+        is_closed: bool,
+    ) -> Option<UplinkTimeout> {
+        let flight = self.flights.get_mut(&batch)?;
+        flight.undecided_count = flight.transaction_count - accepted_count;
+        let is_finished = is_closed || flight.undecided_count == 0;
+        // A slow holder delays a part of each batch, which says nothing about the load.
+        let is_accepted = 2 * accepted_count >= flight.transaction_count;
+        if (is_accepted || is_closed) && !std::mem::replace(&mut flight.is_sampled, true) {
+            let delay_ms = now.time_ms - flight.ordered_at.time_ms;
+            let queueing_ms = self.round_trips.record_decision(delay_ms) as f64;
+            let block_count = now.height.saturating_sub(flight.ordered_at.height) as f64;
+            let relative_delay = (queueing_ms / TARGET_DELAY_MS)
+                .min(block_count / TARGET_DELAY_BLOCKS)
+                .max(queueing_ms / MAX_DELAY_MS);
+            let slack = (1.0 - relative_delay).max(-1.0);
+            // No bound follows from the window, so the batches of one round do not compound.
+            if slack < 0.0 {
+                // The delay may be that of a stalled process, so only a timeout of the uplink goes lower.
+                let bound = (flight.peak_bytes * (1.0 + slack / 2.0)).max(self.initial_bytes / 2.0);
+                self.window_bytes = self.window_bytes.min(bound);
+            } else if is_accepted {
+                // The link has sent these bytes within the queueing delay, so it is at least this fast.
+                let accepted_bytes = accepted_count as f64 * flight.transaction_bytes;
+                let rate = accepted_bytes / queueing_ms.max(MIN_QUEUEING_DELAY_MS);
+                let bound = (flight.load_bytes * (1.0 + slack.min(flight.least_slack)))
+                    .max(rate * JUMP_DURATION_MS);
+                self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
+            }
+            self.flights.values_mut().for_each(|it| it.least_slack = it.least_slack.min(slack));
+            self.pacing_delay_ms = (delay_ms as f64).min(MAX_PACING_DELAY_MS);
+        }
+        let flight = is_finished.then(|| self.flights.remove(&batch))??;
+        let probe =
+            flight.probe.filter(|probe| probe.has_timed_out && flight.undecided_count > 0)?;
+        Some(UplinkTimeout {
+            is_single_payment: flight.peak_bytes <= flight.transaction_bytes,
+            queued_holders: if probe.is_queued() { probe.awaited } else { BTreeSet::new() },
+        })
+    }
+
+    /// Returns whether to ping every auditor for its round trip, which matters only to a window in use.
+    pub(super) fn poll_round_trip_ping(&mut self, now_ms: u64, unordered_bytes: usize) -> bool {
+        2.0 * self.count_bytes_in_flight(unordered_bytes) >= self.window_bytes
+            && self.round_trips.poll_ping(now_ms)
+    }
+
+    /// Advances the timeouts, and returns the auditors to ping. `list_holders` returns the connected holders
+    /// of a batch, or `None` until its deals are sent.
+    pub(super) fn handle_tick(
+        &mut self,
+        now_ms: u64,
+        unordered_bytes: usize,
+        list_holders: impl Fn(u64) -> Option<BTreeSet<AuditorId>>,
+    ) -> BTreeSet<AuditorId> {
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
+        let used_bytes = self.initial_bytes.max(2.0 * self.count_bytes_in_flight(unordered_bytes));
+        let unused_bytes = (self.window_bytes - used_bytes).max(0.0);
+        self.window_bytes -=
+            unused_bytes * (1.0 - (-(elapsed_ms as f64) / IDLE_HALF_LIFE_MS).exp2());
+
+        let (step_ms, mut recipients) = (self.acceptance_timeout_ms / 3, BTreeSet::new());
+        for (&batch, flight) in &mut self.flights {
+            let age_ms = now_ms - flight.ordered_at.time_ms;
+            let is_large = flight.load_bytes >= MIN_PROBED_BYTES.min(self.window_bytes);
+            match &mut flight.probe {
+                None if age_ms >= step_ms && is_large => {
+                    let Some(awaited) = list_holders(batch) else { continue };
+                    recipients.extend(&awaited);
+                    let holder_count = awaited.len();
+                    flight.probe = Some(Probe {
+                        sent_ms: now_ms,
+                        holder_count,
+                        awaited,
+                        has_timed_out: false,
+                    });
+                }
+                Some(probe)
+                    if probe.is_queued() && !probe.has_timed_out && age_ms >= 2 * step_ms =>
+                {
+                    probe.has_timed_out = true;
+                    let bound = flight.load_bytes.min(self.initial_bytes) / 2.0;
+                    self.window_bytes = self.window_bytes.min(bound);
+                }
+                _ => {}
+            }
+        }
+        recipients
+    }
+
+    /// Handles the reply of `auditor` to the ping that was sent at `sent_ms`.
+    pub(super) fn handle_pong(&mut self, now_ms: u64, auditor: AuditorId, sent_ms: u64) {
+        let Some(round_trip_ms) = now_ms.checked_sub(sent_ms) else { return };
+        self.round_trips.record_round_trip(auditor, round_trip_ms);
+        self.stop_waiting(auditor, sent_ms);
+    }
+
+    /// Stops waiting for `auditor`, whose queue has ended with its connection.
+    pub(super) fn handle_disconnection(&mut self, auditor: AuditorId) {
+        self.stop_waiting(auditor, u64::MAX);
+    }
+
+    fn stop_waiting(&mut self, auditor: AuditorId, sent_ms: u64) {
+        let probes = self.flights.values_mut().filter_map(|flight| flight.probe.as_mut());
+        for probe in probes.filter(|probe| probe.sent_ms <= sent_ms) {
+            probe.awaited.remove(&auditor);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAYMENT_BYTES: usize = 32 << 10;
+
+    /// A controller with a clock.
+    struct Harness {
+        controller: CongestionController,
+        now: Now,
+    }
+
+    impl Harness {
+        fn new(round_trip_ms: u64) -> Self {
+            let mut controller = CongestionController::new(3000, 1);
+            controller.handle_pong(round_trip_ms, AuditorId(0), 0);
+            Self { controller, now: Now::default() }
+        }
+
+        fn advance(&mut self, duration_ms: u64, block_count: u64) {
+            self.now.time_ms += duration_ms;
+            self.now.height += block_count;
+        }
+
+        /// Orders `byte_count` bytes as `batch_count` batches, and accepts them after `delay_ms` and `block_count` blocks.
+        fn run_round(
+            &mut self,
+            byte_count: usize,
+            batch_count: u64,
+            delay_ms: u64,
+            block_count: u64,
+        ) {
+            let batch_bytes = byte_count / batch_count as usize;
+            for batch in 0..batch_count {
+                self.controller.record_submission(self.now.time_ms, batch_bytes, 0);
+                self.controller.record_ordering(self.now, batch, 100, batch_bytes, 0);
+            }
+            self.advance(delay_ms, block_count);
+            for batch in 0..batch_count {
+                self.controller.record_decisions(self.now, batch, 100, false);
+            }
+        }
+
+        /// Orders a full window for the holders 0 to 9, of which `reply_count` answer the probe, and refuses it.
+        fn refuse_window(&mut self, reply_count: u16) -> Option<UplinkTimeout> {
+            let list_holders = |_| Some((0..10).map(AuditorId).collect());
+            self.controller.record_ordering(self.now, 0, 100, self.get_window(), 0);
+            for _ in 0..30 {
+                self.advance(100, 1);
+                let now_ms = self.now.time_ms;
+                for holder in self
+                    .controller
+                    .handle_tick(now_ms, 0, list_holders)
+                    .into_iter()
+                    .take(reply_count.into())
+                {
+                    self.controller.handle_pong(now_ms, holder, now_ms);
+                }
+            }
+            self.controller.record_decisions(self.now, 0, 0, true)
+        }
+
+        fn get_window(&self) -> usize {
+            self.controller.window_bytes()
+        }
+    }
+
+    #[test]
+    fn distance_does_not_shrink_the_window() {
+        let mut harness = Harness::new(500);
+        (0..10).for_each(|_| harness.run_round(harness.get_window(), 1, 1000, 10));
+        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
+    }
+
+    #[test]
+    fn slow_blocks_do_not_shrink_the_window() {
+        let mut harness = Harness::new(0);
+        harness.run_round(100 * PAYMENT_BYTES, 1, 1500, 3);
+        assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn delay_near_the_deadline_halves_the_window_once_however_few_blocks_it_took() {
+        let mut harness = Harness::new(0);
+        harness.controller.window_bytes = (128 << 20) as f64;
+        harness.run_round(128 << 20, 16, 3000, 3);
+        assert_eq!(harness.get_window(), 64 << 20);
+    }
+
+    #[test]
+    fn window_converges_to_the_capacity_times_the_target_delay() {
+        for bytes_per_ms in [1, 5, 15].map(|count| count * PAYMENT_BYTES) {
+            let mut harness = Harness::new(0);
+            for _ in 0..30 {
+                let window = harness.get_window();
+                harness.run_round(window, 8, (window / bytes_per_ms) as u64, 20);
+            }
+            let window = harness.get_window();
+            assert!(window.abs_diff(700 * bytes_per_ms) <= 20 * PAYMENT_BYTES, "{window}");
+        }
+    }
+
+    #[test]
+    fn fast_link_opens_the_window_in_two_rounds_at_any_distance() {
+        for round_trip_ms in [0, 30, 100] {
+            let mut harness = Harness::new(round_trip_ms);
+            (0..2).for_each(|_| {
+                harness.run_round(harness.get_window(), 1, 2 * round_trip_ms + 50, 2)
+            });
+            assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
+        }
+    }
+
+    #[test]
+    fn unused_window_does_not_grow() {
+        let mut harness = Harness::new(0);
+        (0..10_000).for_each(|_| harness.run_round(20 * PAYMENT_BYTES, 2, 100, 2));
+        assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn idle_window_returns_to_its_initial_size() {
+        let mut harness = Harness::new(0);
+        harness.run_round(4 << 20, 1, 50, 1);
+        assert_eq!(harness.get_window(), 80 << 20);
+        harness.controller.handle_tick(60_000, 0, |_| None);
+        assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn only_a_timeout_of_the_uplink_shrinks_the_window_below_half_of_its_initial_size() {
+        let mut harness = Harness::new(0);
+        for _ in 0..3 {
+            assert!(harness.refuse_window(5).is_none());
+            assert_eq!(harness.get_window(), 2 << 20);
+        }
+        let timeout = harness.refuse_window(4).unwrap();
+        assert_eq!(timeout.queued_holders, (4..10).map(AuditorId).collect());
+        assert_eq!(harness.get_window(), 1 << 20);
+    }
+}
