@@ -46,10 +46,13 @@ impl Ledger {
     /// snapshot and the next block.
     pub(crate) fn migrate_state(&mut self) {
         let Some(previous) = self.unmigrated_version.take() else { return };
+        // `previous` cannot decode the change that has started the version.
+        let roster_changes = std::mem::take(&mut self.state.roster_changes);
         // A node that has restored a snapshot of `previous` has the default in each later field. All
         // others get the same state here, whatever the replay has written to those fields.
         self.state = State::from_snapshot(&self.state.to_snapshot(previous))
             .expect("this release decodes its snapshots");
+        self.state.roster_changes = roster_changes;
         for version in ProtocolVersion::ALL {
             if previous < version && version <= self.network.protocol_version() {
                 self.state.migrate_to(version, &self.network);
