@@ -30,7 +30,7 @@ use crate::interruptions::{PING_ROUND, PONG_ROUND, create_empty_fragment};
 use crate::job::{Job, JobEvent, Shared};
 use crate::send_window::{SendWindows, create_acknowledgement};
 use crate::vault::{Change, Vault};
-use crate::{census, checkpoint, reaudit, reshare};
+use crate::{census, checkpoint, reaudit, reshare, vault_report};
 
 /// How long a ledger node has to send a policy or skipped blocks before the next one is asked.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
@@ -85,6 +85,9 @@ fn create_task(job: Job, event: &MaintenanceEvent, open_positions: &[u64]) -> Op
         }
         MaintenanceEvent::Census(_, start) => {
             Some(Box::pin(census::run_job(job, (**start).clone(), open_positions.to_vec())))
+        }
+        MaintenanceEvent::VaultQueried(_, query) if query.leaver == job.auditor => {
+            Some(Box::pin(vault_report::run_job(job, (**query).clone())))
         }
         _ => None,
     }

@@ -20,6 +20,7 @@ mod reaudit;
 mod reshare;
 mod send_window;
 mod totals_tags;
+mod vault_report;
 
 use curlew_auditor::JobRunnerOutput;
 use curlew_store::vault;

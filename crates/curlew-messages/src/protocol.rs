@@ -126,6 +126,8 @@ define_protocol_config! {
     records_losses_at_once: bool = false, V3 => true;
     /// The ledger counts each auditor's shares, and tracks the positions that have no row.
     tracks_holdings: bool = false, V3 => true;
+    /// A drained leaver retires only on its own report that it holds no needed row.
+    retires_on_vault_report: bool = false, V4 => true;
 
     // Members.
 
@@ -175,8 +177,12 @@ define_protocol_config! {
     attributes_job_faults: bool = false, V3 => true;
     /// Campaigns are queued by failures and age, and jobs are sized and timed for their receivers.
     schedules_campaigns_fairly: bool = false, V3 => true;
-    /// Rows that cannot move are recorded by position, and their drain or repair is repeated.
+    /// Rows that cannot move are counted exactly, and their repair is repeated when a disk returns.
     tracks_stranded_rows: bool = false, V3 => true;
+    /// A drain records the positions of such rows, waits for absent leavers, and can be repeated.
+    repeats_drains: bool = false, V3 => true, V4 => false;
+    /// A row moves as `unverified` if its tag checks have given no result for long.
+    moves_rows_after_aborts: bool = true, V4 => false;
 
     // Re-audits.
 

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::ensure;
 use curlew_client::api::CampaignSummary;
+use curlew_crypto::COMMITTEE_SIZE;
 use curlew_indexer::job_summaries::summarize_campaign;
-use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
-use curlew_messages::{AuditorId, Network, NodeId};
+use curlew_messages::maintenance::{RemainingRows, RetirementWait, Status, TOTALS_START};
+use curlew_messages::{AuditorId, Network, NodeId, roster};
 
 use crate::operators::Operators;
 use crate::{Cluster, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The ledger time for which a command waits for the report of a drained leaver.
+const REPORT_TIMEOUT_MS: u64 = 60_000;
 /// Absent auditors in this many firms can leave a transaction with 3 of its 7 holders.
 const MIN_BLOCKING_FIRM_COUNT: usize = 4;
 
@@ -55,7 +58,48 @@ pub fn describe_job_faults(
             Vec::from_iter(unavailable.iter().map(get_name)).join(", ")
         ));
     }
+    let active = network.auditor_records().filter(|&(.., it)| it == roster::Status::Active);
+    let firm_count = BTreeSet::from_iter(active.map(|(_, auditor, _)| auditor.firm)).len();
+    if has_retries && unavailable.is_empty() && firm_count <= COMMITTEE_SIZE {
+        faults.push(format!(
+            "transactions await a retry, and with active auditors in only {firm_count} firms one \
+             faulty auditor or link can keep them from moving; add an auditor in a further firm"
+        ));
+    }
     faults
+}
+
+/// Says what the retirement of `leaver` waits for, with the remedy.
+pub fn describe_retirement(
+    network: &Network,
+    (leaver, wait): (AuditorId, RetirementWait),
+) -> String {
+    let name = network.get_name(NodeId::Auditor(leaver));
+    let remedy = format!("`curlew auditor remove {name} --lost`");
+    match wait {
+        RetirementWait::Drain => format!("{name} waits for the end of its drain; keep it running"),
+        RetirementWait::Repair => {
+            format!("{name} waits for the repair of its lost disk; keep it running")
+        }
+        RetirementWait::LostDisk => format!(
+            "{name} has started without its disk, which may have shares of transactions that \
+             cannot move; return that disk to it, or if it is gone, run {remedy}"
+        ),
+        RetirementWait::Report => format!(
+            "{name} has not reported that its vault is empty; start it, or if its disk is gone, \
+             run {remedy}"
+        ),
+        RetirementWait::Rows(RemainingRows { count, first_position }) => {
+            let rows = match first_position {
+                TOTALS_START.. => "daily totals".to_owned(),
+                _ => format!("{count} transactions or totals, from position {first_position},"),
+            };
+            format!(
+                "{name} holds shares of {rows} that have fewer than 4 holders and cannot move; it \
+                 is retired once they are repaired, erased or written off, or regardless by {remedy}"
+            )
+        }
+    }
 }
 
 /// Returns the campaigns that `is_selected` matches. With `wait`, it first shows their progress
@@ -68,27 +112,29 @@ pub async fn follow_campaigns(
 ) -> anyhow::Result<Vec<CampaignSummary>> {
     let bar = progress::create_message_bar("resharing");
     let mut notice_timer = progress::NoticeTimer::start();
+    let mut first_report_wait_ms = None;
     loop {
         let was_final = is_final(operators.network());
         let status = operators.get_status().await?;
         let selected = || status.campaigns.iter().filter(|campaign| is_selected(campaign));
         let running: Vec<_> = selected().filter(|it| it.end_time_ms.is_none()).collect();
-        let is_current = |&id: &AuditorId| operators.network().is_current(NodeId::Auditor(id));
-        let is_stranded_drain = |it: &&CampaignStatus| {
-            matches!(&it.purpose, Purpose::Drain(leavers) if leavers.iter().any(is_current))
-                && it.end_time_ms.is_some()
-                && it.stranded_count > 0
-        };
-        if let Some(drain) = selected().find(is_stranded_drain).filter(|_| !was_final) {
-            let rows = match drain.count_stranded_transactions() {
-                0 => "some daily totals".to_owned(),
-                count => format!("{count} transactions"),
+        let mut retirement = None;
+        for &(leaver, cause) in &status.leavers {
+            let is_drain = |it: &CampaignStatus| matches!(&it.purpose, Purpose::Drain(ids) if ids.contains(&leaver));
+            if !selected().any(is_drain) {
+                continue;
+            }
+            let description = describe_retirement(operators.network(), (leaver, cause));
+            let needs_operator = match cause {
+                RetirementWait::Drain | RetirementWait::Repair => false,
+                RetirementWait::LostDisk | RetirementWait::Rows(_) => true,
+                RetirementWait::Report => {
+                    let since_ms = *first_report_wait_ms.get_or_insert(status.time_ms);
+                    status.time_ms >= since_ms + REPORT_TIMEOUT_MS
+                }
             };
-            bail!(
-                "{rows} have fewer than 4 holders and cannot move, so the auditor is not \
-                 retired until they are repaired, erased or written off; --lost retires it \
-                 regardless"
-            );
+            ensure!(!needs_operator, description);
+            retirement = Some(description);
         }
         if !wait || was_final && running.is_empty() {
             let summarize =
@@ -105,7 +151,7 @@ pub async fn follow_campaigns(
             Some(campaign) => {
                 format_progress(&summarize_campaign(campaign, operators.network(), status.time_ms))
             }
-            None => "waiting for the ledger to retire the auditor".to_owned(),
+            None => retirement.unwrap_or("waiting for the ledger to change the roster".to_owned()),
         };
         if notice_timer.poll_notice(&bar) {
             let unavailable = operators.session.ledger.list_unavailable_auditors().await;

@@ -127,6 +127,7 @@ impl Simulation {
         match body {
             PostBody::UnreachablePeers { unreachable, .. } => *unreachable = vec![first, second],
             PostBody::Census(held) => *held = Default::default(),
+            PostBody::VaultReport(report) => report.positions = Vec::from_iter(positions.iter()),
             PostBody::Reshare(
                 ResharePost::Claim(claim)
                 | ResharePost::OldSharesReceived(claim)

@@ -43,8 +43,6 @@ const SHARE_TIMEOUT_MS: u64 = 3000;
 pub(super) struct TaggedRow {
     pub(super) row: Row,
     pub(super) old_info: RowInfo,
-    /// Whether the row is in [`ResharePost::NoFurtherHolder`].
-    pub(super) has_no_further_holder: bool,
 }
 
 /// The old holders of a row, if the plan omits some of them.

@@ -64,12 +64,10 @@ struct CheckedRows {
 struct Assurance {
     /// Whether the new holders check the row's tags.
     needs_tags: bool,
-    /// Whether the row moves even if no such check passes. It is then marked as unverified.
+    /// Whether the row moves even if it has no such check, or fails it. It is then marked as unverified.
     is_forced: bool,
     /// Whether fewer than 6 old holders took part, so that 2 liars leave fewer than 4 honest values.
     has_few_holders: bool,
-    /// Whether 5 took part and no other has a share, so that a changed row has fewer than 4 honest holders.
-    has_no_further_holder: bool,
 }
 
 /// Returns the rows that pass, those of them that need the tag check, the acknowledgement to post
@@ -154,11 +152,7 @@ impl Checker<'_> {
                 flow,
             };
             if assurance.needs_tags {
-                part.tagged_rows.push(TaggedRow {
-                    row: row.clone(),
-                    old_info: description.info,
-                    has_no_further_holder: assurance.has_no_further_holder,
-                });
+                part.tagged_rows.push(TaggedRow { row: row.clone(), old_info: description.info });
             }
             part.rows.push(row);
         }
@@ -233,14 +227,7 @@ impl Checker<'_> {
             RepairMode::CheckOmittedHolder => self.assignment.has_omitted_fifth_holder(info),
         };
         let needs_tags = has_tags && (!awaits_holder || skips_wait);
-        let has_no_further_holder = old_holder_count > THRESHOLD
-            && old_holder_count == self.assignment.list_remaining_holders(info).len();
-        (needs_tags || is_forced).then_some(Assurance {
-            needs_tags,
-            is_forced,
-            has_few_holders,
-            has_no_further_holder,
-        })
+        (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced, has_few_holders })
     }
 
     fn read_old_entries(&mut self, row: &NewRow, holders: &Seats) -> OldEntries {

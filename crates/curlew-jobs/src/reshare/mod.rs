@@ -105,12 +105,6 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
     let (rows, mut tagged_rows, mut stored, inconsistent) =
         check::check_rows(&job, &assignment, &challenge, received, evidence).await;
-    let positions: PositionSet = (tagged_rows.iter())
-        .filter_map(|tagged| tagged.has_no_further_holder.then_some(tagged.row.info.position))
-        .collect();
-    if !positions.is_empty() && job.network.protocol().tracks_stranded_rows {
-        job.submit_post(PostBody::Reshare(ResharePost::NoFurtherHolder(positions)));
-    }
     if !rows.is_empty() {
         stored.disk_counter = job.stage_rows(rows).await?;
     }

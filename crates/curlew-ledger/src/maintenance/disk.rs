@@ -81,6 +81,11 @@ fn may_strand_rows(context: &Context<'_>, resharing: &Resharing) -> bool {
 pub(super) struct Disks(BTreeMap<AuditorId, DiskState>);
 
 impl Disks {
+    /// Whether the ledger has any start, report or acknowledgement of `auditor`. Without one it has no share.
+    pub(super) fn has_record(&self, auditor: AuditorId) -> bool {
+        self.0.contains_key(&auditor)
+    }
+
     /// Records the counter in a report or a post. A replayed one is lower, or of an earlier
     /// incarnation.
     pub(super) fn record_counter(&mut self, auditor: AuditorId, counter: DiskCounter) {

@@ -151,14 +151,19 @@ impl Context<'_> {
         }
     }
 
-    /// Adds a census to the new `job` on `task`.
-    pub(super) fn start_census<T>(&mut self, job: JobId, task: &RangeTask<T>, losses: &Losses) {
-        let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
+    /// Has the history queried for the settled positions in `range` that have no row.
+    pub(super) fn examine_history(&mut self, range: Range<u64>) {
         let unsettled = RangeSet::from_iter(self.unsettled.iter().map(|it| it.positions.clone()));
-        let ordered = task.range.start..task.range.end.min(self.next_position);
+        let ordered = range.start..range.end.min(self.next_position);
         if !ordered.is_empty() {
             self.inventory.unexamined.extend(unsettled.gaps(&ordered));
         }
+    }
+
+    /// Adds a census to the new `job` on `task`.
+    pub(super) fn start_census<T>(&mut self, job: JobId, task: &RangeTask<T>, losses: &Losses) {
+        let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
+        self.examine_history(task.range.clone());
         self.inventory.censuses.insert(job, BTreeMap::new());
         self.inventory.pending_events.push(MaintenanceEvent::Census(job, Box::new(start)));
     }

@@ -1,28 +1,28 @@
 //! The motions that change the roster, and the life cycle of an auditor that leaves.
 //!
-//! A leaver is left out of draws, then a campaign moves its rows, and only then is it retired. A
-//! lost auditor is retired at once, and the other holders repair its rows.
+//! A leaver is left out of draws, then a campaign moves its rows, and it is retired once it reports
+//! that it holds none. A lost auditor is retired at once, and the other holders repair its rows.
 
+mod compat;
 mod members;
+mod retirement;
 
 use std::collections::BTreeMap;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::CampaignId;
-use curlew_messages::maintenance::{AuditorChange, Departure};
+use curlew_messages::maintenance::{AuditorChange, Departure, JobId, RetirementWait, VaultReport};
 use curlew_messages::roster::{RosterChange, RosterError, Status};
 use curlew_messages::substitution::check_substitutes;
 use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
+use self::retirement::Retirement;
 use super::Context;
+use super::disk::Disks;
 use super::reshare::Resharing;
 use super::round::count_firms;
-
-/// The time between the end of a drain and the retirement, in which the leaver processes the last
-/// commit and erases its shares.
-const ERASURE_PERIOD_MS: u64 = 3000;
 
 /// The reason that the ledger refuses a change of membership.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,12 +55,13 @@ struct Replacement {
 #[derive(Serialize, Deserialize)]
 enum Leaver {
     Draining(CampaignId),
+    /// Only in [`compat`].
     Erasing {
         end_ms: u64,
     },
-    /// Some rows could not move, so its shares may be needed until those rows are gone. Before the
-    /// revised rules, only a declared loss retires it.
+    /// Only in [`compat`].
     Stranded,
+    Drained(Retirement),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -164,9 +165,14 @@ impl Membership {
         self.replacements.iter().any(|it| it.leavers.contains(&leaver) && it.joiners == joiners)
     }
 
-    /// Drains the auditors whose replacements report, and retires those that are drained. It runs
+    /// Drains the auditors whose replacements report, and queries those that are drained. It runs
     /// before the block's motions, so `context` has the current roster.
-    pub(super) fn advance(&mut self, context: &Context<'_>, resharing: &mut Resharing) {
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        disks: &Disks,
+    ) {
         let is_active = |id: &AuditorId| has_status(context.network, *id, Status::Active);
         // Removing a replacement that never started cancels it.
         self.replacements.retain(|replacement| replacement.joiners.iter().all(is_active));
@@ -182,36 +188,63 @@ impl Membership {
             }
         }
 
-        let now_ms = context.now.time_ms;
-        self.leavers.retain(|&id, _| context.network.is_current(NodeId::Auditor(id)));
+        let network = context.network;
+        for (_, leaver) in
+            self.leavers.extract_if(.., |&id, _| !network.is_current(NodeId::Auditor(id)))
+        {
+            if let Leaver::Drained(mut retirement) = leaver {
+                retirement.cancel_query(context);
+            }
+        }
         let mut retirements = Vec::new();
         for (&auditor, leaver) in &mut self.leavers {
-            match *leaver {
-                Leaver::Draining(campaign) if !resharing.is_running(campaign) => {
-                    let status =
-                        resharing.list_campaigns().into_iter().find(|it| it.id == campaign);
-                    *leaver = match status.map(|status| status.stranded_count) {
-                        Some(0) => Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS },
-                        _ => Leaver::Stranded,
-                    };
+            match leaver {
+                _ if !network.protocol().retires_on_vault_report => {
+                    let is_due = compat::advance_leaver(context, resharing, auditor, leaver);
+                    retirements.extend(is_due.then_some(RosterChange::RetireAuditor(auditor)));
                 }
-                Leaver::Stranded if context.network.protocol().tracks_stranded_rows => {
-                    if resharing.is_drained(auditor) {
-                        *leaver = Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS };
-                    } else {
-                        resharing.repeat_untracked_drain(context, auditor);
-                    }
-                }
-                Leaver::Erasing { end_ms } if now_ms >= end_ms => {
+                Leaver::Draining(campaign) if resharing.is_running(*campaign) => {}
+                // Such as a replacement that has never started.
+                _ if !disks.has_record(auditor) => {
                     retirements.push(RosterChange::RetireAuditor(auditor));
                 }
-                _ => {}
+                Leaver::Drained(retirement) => retirement.advance(context, resharing, auditor),
+                _ => *leaver = Leaver::Drained(Retirement::default()),
             }
         }
         if !retirements.is_empty() {
-            // Only a roster at its limit of changes refuses. The auditors then stay leaving.
             let _ = self.stage_changes(context, &retirements);
         }
+    }
+
+    /// Retires `auditor` if its `report` shows that it holds no needed row.
+    pub(super) fn apply_vault_report(
+        &mut self,
+        context: &mut Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        report: VaultReport,
+    ) {
+        if let Some(Leaver::Drained(retirement)) = self.leavers.get_mut(&auditor)
+            && retirement.apply_report(context, job, report)
+        {
+            // Only a roster at its limit of changes refuses. The auditor then stays leaving.
+            let _ = self.stage_changes(context, &[RosterChange::RetireAuditor(auditor)]);
+        }
+    }
+
+    /// Returns the leaving auditors, each with what its retirement waits for.
+    pub(super) fn list_leavers(
+        &self,
+        network: &Network,
+        resharing: &Resharing,
+    ) -> Vec<(AuditorId, RetirementWait)> {
+        let leavers =
+            self.leavers.iter().filter(|&(&id, _)| network.is_current(NodeId::Auditor(id)));
+        Vec::from_iter(leavers.map(|(&auditor, leaver)| match leaver {
+            Leaver::Drained(retirement) => (auditor, retirement.get_wait(resharing, auditor)),
+            _ => (auditor, RetirementWait::Drain),
+        }))
     }
 
     /// Adds `changes` to those of this block if they are valid, and returns the resulting network.

@@ -180,7 +180,7 @@ impl Maintenance {
         entries: MaintenanceEntries,
     ) -> (Vec<MaintenanceEvent>, Vec<RosterChange>) {
         let events = self.run_step(main_path, |services, context| {
-            services.membership.advance(context, &mut services.resharing);
+            services.membership.advance(context, &mut services.resharing, &services.disks);
             services.membership.retire_members(context, &mut services.days);
             entries.posts.into_iter().for_each(|post| services.apply_post(context, post));
             for report in entries.disk_reports {
@@ -283,6 +283,7 @@ impl Maintenance {
             block_retention: self.block_retention(),
             campaigns: resharing.list_campaigns(),
             deferred_repairs: resharing.list_deferred_repairs(),
+            leavers: self.services.membership.list_leavers(main_path.network, resharing),
             suspects: resharing.list_suspects(main_path.network),
             broken_links: self.fault_table.links.list_recent(main_path),
             pending_motions: motions.list_pending(),

@@ -32,6 +32,9 @@ impl Services {
                 self.write_offs.apply_post(context, job, auditor, held);
             }
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
+            PostBody::VaultReport(report) => {
+                self.membership.apply_vault_report(context, job, auditor, report);
+            }
             PostBody::UnreachablePeers { unreachable, relayed } => {
                 let peers = [unreachable, relayed];
                 context.fault_table.links.record_report(context.main_path, job, auditor, peers);

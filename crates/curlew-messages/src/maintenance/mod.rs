@@ -15,6 +15,7 @@ mod motion;
 mod position_set;
 pub mod reaudit;
 pub mod reshare;
+mod retirement;
 mod round;
 pub mod schedule;
 mod share_digest;
@@ -40,6 +41,7 @@ pub use self::motion::{Approval, Decision, Motion};
 pub use self::position_set::PositionSet;
 use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded, SignedSummary};
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
+pub use self::retirement::{RemainingRows, RetirementWait, VaultQuery, VaultReport};
 pub use self::round::count_firms_by_position;
 pub use self::schedule::{BlockRetention, DayWindows, Schedule, Setting};
 pub use self::share_digest::ShareDigest;
@@ -78,6 +80,10 @@ pub enum PostBody {
         /// Those with one.
         relayed: Vec<AuditorId>,
     },
+    /// A leaver's answer to [`MaintenanceEvent::VaultQueried`].
+    VaultReport(
+        #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] VaultReport,
+    ),
 }
 
 impl PostBody {
@@ -136,6 +142,8 @@ pub enum MaintenanceEvent {
     ApprovalReceipt(ApprovalReceipt),
     /// Each of these revisions has a written-off part, so only a higher one of its group counts.
     StatementsWrittenOff(Vec<StatementId>),
+    /// The only step of a job that asks a drained leaver which rows it still holds.
+    VaultQueried(JobId, Box<VaultQuery>),
 }
 
 impl MaintenanceEvent {
@@ -158,6 +166,7 @@ impl MaintenanceEvent {
             Self::Reshare(job, _)
             | Self::Checkpoint(job, _)
             | Self::Reaudit(job, _)
+            | Self::VaultQueried(job, _)
             | Self::Census(job, _) => Some(job),
             _ => None,
         }
@@ -182,6 +191,8 @@ pub struct Status {
     pub campaigns: Vec<CampaignStatus>,
     /// The recorded losses and corruption whose campaigns have not started.
     pub deferred_repairs: Vec<reshare::Purpose>,
+    /// The leaving auditors, each with what its retirement waits for.
+    pub leavers: Vec<(AuditorId, RetirementWait)>,
     /// The auditors that resharing avoids, each with whether it is evicted.
     pub suspects: Vec<(AuditorId, bool)>,
     /// The pairs of running auditors that had no connection at the start of a recent job.

@@ -14,7 +14,7 @@ use super::auditor::ChangeArguments;
 use super::day::describe_days;
 use super::schedule::describe_schedule;
 use super::write_off::describe_blockage;
-use crate::campaigns::{describe_job_faults, follow_campaigns};
+use crate::campaigns::{describe_job_faults, describe_retirement, follow_campaigns};
 use crate::output::{Format, print_object};
 
 pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::Result<()> {
@@ -107,6 +107,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },
         "job_faults": describe_job_faults(network, &status, &unavailable),
+        "removals": Vec::from_iter(status.leavers.iter().map(|&it| describe_retirement(network, it))),
         "campaigns": summarize_campaigns(&status, network),
         "reaudits": reaudits.collect::<Vec<_>>(),
         "pending_policy_changes": pending_policy_changes.collect::<Vec<_>>(),

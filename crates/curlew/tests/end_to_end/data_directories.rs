@@ -134,6 +134,19 @@ fn first_start_resumes_after_a_crash_at_each_step() {
 }
 
 #[test]
+fn lost_or_corrupt_disk_number_is_written_again() {
+    let cluster = start_cluster();
+    let path = stop_node(&cluster, "f01-a1").data_directory().join("disk-number");
+    let expected = fs::read(&path).unwrap();
+    for content in [None, Some("corrupt")] {
+        let node = stop_node(&cluster, "f01-a1");
+        content.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+        start_node(&cluster, &node, "").expect_success();
+        assert_eq!(fs::read(&path).unwrap(), expected);
+    }
+}
+
+#[test]
 fn auditor_refuses_a_volume_that_returns_after_its_loss() {
     let cluster = start_cluster();
     let node = stop_node(&cluster, "f01-a1");

@@ -67,6 +67,21 @@ fn firm_is_removed_after_a_stranded_drain_of_its_retired_auditor() {
 }
 
 #[test]
+fn removal_of_a_stopped_auditor_waits_for_its_report_and_names_the_remedy() {
+    let cluster = TestCluster::create();
+    cluster.run_command("cluster up --firms 10 --auditors-per-firm 1 --members 2").expect_success();
+    submit_payments(&cluster, 1);
+    cluster.run_command("cluster stop f01-a1").expect_success();
+    let fragments = ["f01-a1 has not reported", "start it", "auditor remove f01-a1 --lost"];
+    cluster.run_command("auditor replace f01-a1 --wait").expect_error(&fragments);
+    let list_removals = || cluster.run_command("status").expect_json()["removals"].to_string();
+    let removals = list_removals();
+    assert!(fragments.iter().all(|it| removals.contains(it)), "{removals}");
+    cluster.run_command("auditor remove f01-a1 --lost --wait").expect_success();
+    assert_eq!(list_removals(), "[]");
+}
+
+#[test]
 fn status_names_a_single_absent_auditor_that_blocks_a_campaign() {
     let cluster = TestCluster::start(1);
     submit_payments(&cluster, 1);

@@ -4,7 +4,7 @@ use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::maintenance::reshare::{Purpose, ResharePost};
-use curlew_messages::maintenance::{Departure, Motion, PostBody, Setting};
+use curlew_messages::maintenance::{Departure, Motion, PostBody, RetirementWait, Setting};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, Simulation};
 
@@ -78,8 +78,12 @@ fn leaver_retires_while_many_firms_have_a_stopped_auditor() {
             simulation.run_for(500);
         }
         simulation.change_auditors(0, &[leaver], Departure::Drain);
-        let is_retired = |it: &Simulation| !it.network().is_current(NodeId::Auditor(leaver));
-        assert!(run_until(simulation, 30_000, is_retired), "stopped_count is {stopped_count}");
+        // A stopped leaver cannot report, so only its drain ends.
+        let is_drained = |it: &Simulation| match leaver.0 < 2 * stopped_count {
+            true => it.get_status().leavers == [(leaver, RetirementWait::Report)],
+            false => !it.network().is_current(NodeId::Auditor(leaver)),
+        };
+        assert!(run_until(simulation, 30_000, is_drained), "stopped_count is {stopped_count}");
         let rows = simulation.list_rows();
         assert_eq!(rows.values().flatten().filter(|(holder, _)| *holder != leaver).count(), 7 * 16);
     }

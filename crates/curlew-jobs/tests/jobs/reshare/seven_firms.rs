@@ -1,9 +1,12 @@
-//! Repairs from 5 holders while a liar has a seat in every possible committee.
+//! Repairs from 5 holders wait while a liar has a seat in every possible committee, and mark no row.
 
 use curlew_messages::NodeId;
-use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::PostBody;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::{AuditorId, FirmId, GENESIS_VERSION};
 use curlew_messages::maintenance::reshare::{ReshareEvent, ResharePost};
+use curlew_messages::maintenance::{
+    MaintenanceEvent, Motion, PositionSet, Post, PostBody, Schedule,
+};
 use curlew_sim::{Config, DiskState, Fault};
 
 use super::collusion::{SUBSHARE_ROUND, forge_shares_without_keys};
@@ -38,34 +41,91 @@ fn tamper_with_tag_checks(network: &mut Network, liar: AuditorId) {
 }
 
 #[track_caller]
-fn assert_repaired(network: &Network, is_unverified: bool) {
+fn assert_repaired(network: &Network) {
+    assert_holder_count(network, 7);
+}
+
+#[track_caller]
+fn assert_holder_count(network: &Network, expected_count: usize) {
     let rows = &network.simulation.list_rows()[&1];
-    assert_eq!(rows.len(), 7, "the row is not repaired");
-    assert_eq!(rows[0].1.info.is_unverified, is_unverified, "wrong is_unverified");
+    assert!(rows.iter().all(|(_, row)| !row.info.is_unverified), "the row is unverified");
+    assert_eq!(rows.len(), expected_count);
+}
+
+/// Two holders lose their disks. The row waits for 12 minutes while `start_lying` makes a third lie,
+/// and moves unchanged once an eighth firm runs.
+fn check_repair_with_eighth_firm(start_lying: impl FnOnce(&mut Network, AuditorId)) {
+    let mut network = start_network(vec![1; 8]);
+    let holders = network.list_holders();
+    let auditors = network.simulation.fixture().network.auditors();
+    let others = Vec::from_iter(auditors.filter(|id| !holders.contains(id)));
+    let crash = crash_auditors(&mut network.simulation, &others);
+    start_lying(&mut network, holders[2]);
+    restart_auditors(&mut network.simulation, &holders[..2], DiskState::Empty, 720_000);
+    assert_holder_count(&network, 5);
+    network.simulation.end_fault(crash);
+    assert!(network.wait_for_campaigns(900_000));
+    assert_repaired(&network);
+    network.assert_unchanged(7, &[]);
 }
 
 #[test]
 fn row_with_five_holders_is_repaired_among_seven_firms() {
     let mut network = start_network(vec![1; 7]);
     restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 120_000);
-    assert_repaired(&network, false);
+    assert_repaired(&network);
 }
 
 #[test]
-fn liar_among_seven_firms_blocks_no_repair_from_five_holders() {
-    let mut network = start_network(vec![1; 7]);
+fn liar_that_aborts_tag_checks_blocks_a_repair_only_until_an_eighth_firm_runs() {
+    check_repair_with_eighth_firm(abort_tag_checks);
+}
+
+/// The replay of its blocks depends on this rule.
+#[test]
+fn protocol_version_3_moves_a_row_as_unverified_after_aborts() {
+    let config = Config { auditor_counts: vec![1; 7], genesis_version: 3, ..create_config(0) };
+    let mut network = Network::from_config(config, 1);
     abort_tag_checks(&mut network, LIAR);
-    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 120_000);
-    assert_repaired(&network, true);
-    network.assert_unchanged(7, &[]);
+    // Only auditors of that version send this post.
+    let positions = PositionSet::from_ascending(&[1]);
+    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 0);
+    for _ in 0..10 {
+        if network.list_commits().iter().any(|commit| commit.unverified == positions) {
+            return;
+        }
+        network.wait_for_event(|it| matches!(it, ReshareEvent::TagCheckStarted { .. }));
+        let events = network
+            .simulation
+            .blocks()
+            .iter()
+            .flat_map(|it| it.certified.result.list_maintenance_events());
+        let job = events.filter_map(MaintenanceEvent::get_job).last().unwrap();
+        for auditor in (3..7).map(AuditorId) {
+            let body = PostBody::Reshare(ResharePost::NoFurtherHolder(positions.clone()));
+            let entry = network.simulation.fixture().sign_entry(EntryBody::Post(Post {
+                auditor,
+                job,
+                body,
+            }));
+            network.simulation.add_entry(entry);
+        }
+        let commit_count = network.list_commits().len();
+        while network.list_commits().len() == commit_count {
+            network.simulation.run_for(100);
+        }
+    }
+    panic!("the row has not moved");
 }
 
 #[test]
-fn liar_among_seven_firms_that_acknowledges_nothing_blocks_no_repair_from_five_holders() {
-    let mut network = start_network(vec![1; 7]);
-    network.simulation.set_post_filter(|post| post.auditor != LOST[0] || !is_acknowledgement(post));
-    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 120_000);
-    network.assert_unchanged(6, &[]);
+fn liar_that_acknowledges_nothing_blocks_a_repair_only_until_an_eighth_firm_runs() {
+    check_repair_with_eighth_firm(|network, _| {
+        let liar = network.list_holders()[0];
+        network
+            .simulation
+            .set_post_filter(move |post| post.auditor != liar || !is_acknowledgement(post));
+    });
 }
 
 #[test]
@@ -77,7 +137,7 @@ fn aborts_mark_no_row_if_another_auditor_can_take_the_seat_of_the_liar() {
         abort_tag_checks(&mut network, holders[2]);
         restart_auditors(&mut network.simulation, &holders[..2], DiskState::Empty, 120_000);
         assert!(network.list_commits().iter().any(|commit| commit.positions.is_empty()));
-        assert_repaired(&network, false);
+        assert_repaired(&network);
     }
 }
 
@@ -103,23 +163,14 @@ fn aborts_mark_no_row_while_an_auditor_that_can_take_the_seat_of_the_liar_restar
     {
         let mut network = repair_row_during_outage(auditor_counts, outage_ms);
         assert!(network.wait_for_campaigns(900_000));
-        assert_repaired(&network, false);
+        assert_repaired(&network);
         network.assert_unchanged(7, &[]);
     }
 }
 
 #[test]
-fn liar_blocks_no_repair_from_five_holders_while_the_eighth_firm_stays_down() {
-    let network = repair_row_during_outage(vec![1; 8], 720_000);
-    assert_repaired(&network, true);
-    network.assert_unchanged(7, &[]);
-}
-
-#[test]
-fn tampering_liar_among_seven_firms_blocks_no_repair_from_five_holders() {
-    let network = repair_row_during_outage(vec![1; 7], 120_000);
-    assert_repaired(&network, true);
-    network.assert_unchanged(7, &[]);
+fn tampering_liar_blocks_a_repair_only_until_an_eighth_firm_runs() {
+    check_repair_with_eighth_firm(tamper_with_tag_checks);
 }
 
 #[test]
@@ -127,7 +178,7 @@ fn aborts_that_end_within_a_minute_mark_no_row() {
     let mut network = repair_row_during_outage(vec![1; 7], 45_000);
     network.simulation.set_fragment_filter(|_, _, _| true);
     assert!(network.wait_for_campaigns(120_000));
-    assert_repaired(&network, false);
+    assert_repaired(&network);
 }
 
 /// While one of 7 firms is down, no attempt has a plan, and so none aborts.
@@ -147,7 +198,7 @@ fn downtime_between_aborts_among_seven_firms_marks_no_row() {
     network.simulation.run_for(30_000);
     network.simulation.set_fragment_filter(|_, _, _| true);
     assert!(network.wait_for_campaigns(120_000));
-    assert_repaired(&network, false);
+    assert_repaired(&network);
 }
 
 /// Two of 7 honest auditors lose their disks, and `faults` abort the repair for `duration_ms`. No relay works.
@@ -178,24 +229,22 @@ fn one_way_partition_of_a_firm_among_seven_marks_no_row() {
         |index: u8| [NodeId::Ledger(FirmId(index)), NodeId::Auditor(AuditorId(index.into()))];
     let partition =
         Fault::OneWayPartition(list_nodes(0).into(), (1..7).flat_map(list_nodes).collect());
-    assert_repaired(&repair_row_during_faults(vec![partition], 15_000), false);
+    assert_repaired(&repair_row_during_faults(vec![partition], 15_000));
 }
 
 #[test]
 fn broken_link_among_seven_firms_marks_no_row() {
-    assert_repaired(&repair_row_during_faults(create_broken_link(), 480_000), false);
+    assert_repaired(&repair_row_during_faults(create_broken_link(), 480_000));
 }
 
 #[test]
-#[should_panic(expected = "wrong is_unverified")]
-fn known_issue_link_broken_for_twelve_minutes_among_seven_firms_marks_no_row() {
-    assert_repaired(&repair_row_during_faults(create_broken_link(), 720_000), false);
+fn link_broken_for_twelve_minutes_among_seven_firms_marks_no_row() {
+    assert_repaired(&repair_row_during_faults(create_broken_link(), 720_000));
 }
 
 #[test]
-#[should_panic(expected = "wrong is_unverified")]
-fn known_issue_liar_among_seven_firms_marks_no_row() {
-    assert_repaired(&repair_row_during_outage(vec![1; 7], 120_000), false);
+fn liar_among_seven_firms_marks_no_row() {
+    assert_holder_count(&repair_row_during_outage(vec![1; 7], 720_000), 5);
 }
 
 #[test]
@@ -209,18 +258,21 @@ fn repeated_crashes_of_a_new_holder_among_seven_firms_mark_no_row() {
         network.simulation.end_fault(crash);
     }
     assert!(network.wait_for_campaigns(120_000));
-    assert_repaired(&network, false);
+    assert_repaired(&network);
 }
 
 #[test]
-fn lying_firm_with_two_auditors_blocks_no_repair_from_five_holders() {
+fn lying_firm_with_two_auditors_among_seven_marks_no_row() {
     let mut network = start_network(vec![1, 1, 2, 1, 1, 1, 1]);
     network.simulation.set_fragment_filter(|sender, _, fragment| {
         !(2..4).contains(&sender.0) || fragment.round <= SUBSHARE_ROUND
     });
     restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 10_000);
-    assert!(network.wait_for_campaigns(900_000));
-    assert_repaired(&network, true);
+    assert!(!network.wait_for_campaigns(900_000));
+    assert_holder_count(&network, 5);
+    network.simulation.set_fragment_filter(|_, _, _| true);
+    assert!(network.wait_for_campaigns(120_000));
+    assert_repaired(&network);
     network.assert_unchanged(7, &[]);
 }
 
@@ -240,22 +292,32 @@ fn two_liars_that_abort_tag_checks_change_no_row_whose_other_holders_are_only_do
 }
 
 #[test]
-#[should_panic(expected = "the row is not repaired")]
-fn known_issue_holder_with_wrong_shares_among_seven_firms_blocks_no_repair() {
-    let mut network = start_network(vec![1; 7]);
-    network.corrupt_shares(LIAR, 0);
-    abort_tag_checks(&mut network, LIAR);
-    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 120_000);
-    assert_repaired(&network, true);
+fn holder_with_wrong_shares_blocks_a_repair_only_until_an_eighth_firm_runs() {
+    check_repair_with_eighth_firm(|network, liar| {
+        network.corrupt_shares(liar, 0);
+        abort_tag_checks(network, liar);
+    });
 }
 
 #[test]
-#[should_panic(expected = "the row is not repaired")]
-fn known_issue_holder_that_withholds_posts_among_seven_firms_blocks_no_repair() {
-    let mut network = start_network(vec![1; 7]);
-    network.simulation.set_post_filter(|post| {
-        post.auditor != LIAR || matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
+fn holder_that_withholds_posts_blocks_a_repair_only_until_an_eighth_firm_runs() {
+    check_repair_with_eighth_firm(|network, liar| {
+        network.simulation.set_post_filter(move |post| {
+            post.auditor != liar || matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
+        });
     });
-    restart_auditors(&mut network.simulation, &LOST, DiskState::Empty, 240_000);
-    assert!(network.simulation.list_rows()[&1].len() >= 6, "the row is not repaired");
+}
+
+#[test]
+fn aborts_mark_no_row_however_long_a_checkpoint_waits_for_it() {
+    for (genesis_version, is_marked) in [(GENESIS_VERSION, false), (3, true)] {
+        let config = Config { auditor_counts: vec![1; 7], genesis_version, ..create_config(0) };
+        let mut network = Network::from_config(config, 1);
+        abort_tag_checks(&mut network, LIAR);
+        restart_auditors(&mut network.simulation, &[0, 1, 3].map(AuditorId), DiskState::Empty, 0);
+        network.simulation.approve_motion(&Motion::SetSchedule(Schedule::default()));
+        network.simulation.run_for(1_200_000);
+        let has_mark = network.list_commits().iter().any(|commit| !commit.unverified.is_empty());
+        assert_eq!(has_mark, is_marked, "genesis_version = {genesis_version}");
+    }
 }

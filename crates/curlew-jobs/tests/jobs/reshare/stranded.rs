@@ -24,15 +24,12 @@ fn start_with_stranded_row() -> (Network, AuditorId, Vec<AuditorId>) {
 fn drain_waits_for_an_absent_auditor_only_if_the_leaver_holds_the_row() {
     let (mut network, holder, others) = start_with_stranded_row();
     let simulation = &mut network.simulation;
-    let committee = simulation.list_rows()[&1][0].1.info.committee;
-    let has_row = |id| !simulation.get_vault(id).list_all_rows().is_empty();
-    let (_, former_holder) = committee.seats().find(|&(_, id)| !has_row(id)).unwrap();
     crash_auditors(simulation, &others[..1]);
-    for leaver in [holder, former_holder] {
+    for leaver in [holder, others[1]] {
         simulation.change_auditors(0, &[leaver], Departure::Drain);
         simulation.run_for(1000);
     }
-    let leaver = NodeId::Auditor(former_holder);
+    let leaver = NodeId::Auditor(others[1]);
     assert!(run_until(simulation, TIMEOUT_MS, |it| !it.network().is_current(leaver)));
     let campaigns = simulation.get_status().campaigns;
     let drain = campaigns.iter().find(|it| it.purpose == Purpose::Drain(vec![holder])).unwrap();

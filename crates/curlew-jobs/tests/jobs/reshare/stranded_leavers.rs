@@ -1,12 +1,15 @@
-//! A leaver is retired once its stranded rows have moved, expired or been written off, and no earlier.
+//! A leaver is retired once it reports that its rows have moved, expired or been written off, and no earlier.
+
+use std::collections::BTreeSet;
 
 use curlew_indexer::job_summaries::summarize_campaign;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose, ResharePost};
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::maintenance::{
-    Departure, LostTransaction, Motion, PostBody, Schedule, TOTALS_START,
+    Departure, LostTransaction, MaintenanceEvent, Motion, PostBody, RetirementWait, Schedule,
+    TOTALS_START, VaultReport,
 };
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Simulation};
@@ -40,13 +43,25 @@ fn find_drain(simulation: &Simulation) -> Option<CampaignStatus> {
     simulation.get_status().campaigns.into_iter().find(is_selected)
 }
 
+fn get_wait(simulation: &Simulation, leaver: AuditorId) -> Option<RetirementWait> {
+    simulation.get_status().leavers.into_iter().find(|it| it.0 == leaver).map(|it| it.1)
+}
+
+/// Waits until the ledger knows that [`LEAVER`] holds `expected_count` rows after its drain.
 #[track_caller]
 fn wait_for_stranded_count(simulation: &mut Simulation, expected_count: u64) {
-    let has_count = |simulation: &Simulation| {
-        find_drain(simulation)
-            .is_some_and(|it| it.end_time_ms.is_some() && it.stranded_count == expected_count)
+    let has_count = |it: &Simulation| match it.network().protocol().retires_on_vault_report {
+        true => {
+            matches!(get_wait(it, LEAVER), Some(RetirementWait::Rows(rows)) if rows.count == expected_count)
+        }
+        false => find_drain(it)
+            .is_some_and(|it| it.end_time_ms.is_some() && it.stranded_count == expected_count),
     };
-    assert!(run_until(simulation, TIMEOUT_MS, has_count), "{:?}", find_drain(simulation));
+    assert!(run_until(simulation, TIMEOUT_MS, has_count), "{:?}", get_wait(simulation, LEAVER));
+}
+
+fn drop_vault_reports(simulation: &mut Simulation) {
+    simulation.set_post_filter(|post| !matches!(post.body, PostBody::VaultReport(_)));
 }
 
 #[track_caller]
@@ -56,7 +71,7 @@ fn assert_leaver_stays(simulation: &mut Simulation) {
 
 #[track_caller]
 fn wait_for_retirement(simulation: &mut Simulation) {
-    assert!(run_until(simulation, TIMEOUT_MS, is_retired), "{:?}", find_drain(simulation));
+    assert!(run_until(simulation, TIMEOUT_MS, is_retired), "{:?}", get_wait(simulation, LEAVER));
 }
 
 /// Backs up and erases the disks of [`LOST`], and replaces [`LEAVER`]. Its drain strands every row.
@@ -80,10 +95,17 @@ fn start_with_stranded_leaver(genesis_version: u32) -> Simulation {
 fn write_off(simulation: &mut Simulation, position: u64) {
     let is_lost = |it: &Simulation| it.get_status().blockage.lost.contains(&position);
     assert!(run_until(simulation, TIMEOUT_MS, is_lost));
-    let (first_position, batch) = simulation.batches().range(..=position).next_back().unwrap();
-    let terms = batch.records[(position - first_position) as usize].terms;
-    let transaction = LostTransaction { position, member: batch.batch.member, terms };
-    decide_motion(simulation, &Motion::WriteOff(vec![transaction])).unwrap();
+    write_off_positions(simulation, &[position]);
+}
+
+fn write_off_positions(simulation: &mut Simulation, positions: &[u64]) {
+    let describe_transaction = |&position: &u64| {
+        let (first_position, batch) = simulation.batches().range(..=position).next_back().unwrap();
+        let terms = batch.records[(position - first_position) as usize].terms;
+        LostTransaction { position, member: batch.batch.member, terms }
+    };
+    let transactions = positions.iter().map(describe_transaction).collect();
+    decide_motion(simulation, &Motion::WriteOff(transactions)).unwrap();
 }
 
 fn start_checkpoints(simulation: &mut Simulation) {
@@ -93,13 +115,15 @@ fn start_checkpoints(simulation: &mut Simulation) {
 
 #[test]
 fn leaver_is_retired_after_returned_disks_have_repaired_its_stranded_rows() {
-    let simulation = &mut start_with_stranded_leaver(GENESIS_VERSION);
-    restart_auditors(simulation, &LOST, DiskState::Old, 0);
-    wait_for_retirement(simulation);
-    assert_eq!(find_drain(simulation).unwrap().stranded_count, 0);
-    let rows = simulation.list_rows();
-    assert_eq!(rows.len() as u64, PAYMENT_COUNT);
-    assert!(rows.values().all(|rows| rows.iter().map(|(id, _)| id.0).eq(1..=7)));
+    for genesis_version in [GENESIS_VERSION, 3] {
+        let simulation = &mut start_with_stranded_leaver(genesis_version);
+        restart_auditors(simulation, &LOST, DiskState::Old, 0);
+        wait_for_retirement(simulation);
+        assert_eq!(simulation.get_status().leavers, []);
+        let rows = simulation.list_rows();
+        assert_eq!(rows.len() as u64, PAYMENT_COUNT);
+        assert!(rows.values().all(|rows| rows.iter().map(|(id, _)| id.0).eq(1..=7)));
+    }
 }
 
 #[test]
@@ -120,18 +144,20 @@ fn leaver_stays_without_a_further_drain_while_one_row_is_stranded() {
     assert_leaver_stays(simulation);
     crash_auditors(simulation, &[LEAVER]);
     assert_leaver_stays(simulation);
-    assert_eq!(find_drain(simulation).map(|it| (it.id, it.stranded_count)), Some((drain, 1)));
+    assert_eq!(find_drain(simulation).unwrap().id, drain);
 }
 
 #[test]
 fn leaver_is_retired_after_the_last_write_off_of_its_stranded_rows() {
-    let simulation = &mut start_with_stranded_leaver(GENESIS_VERSION);
-    start_checkpoints(simulation);
-    (1..PAYMENT_COUNT).for_each(|position| write_off(simulation, position));
-    wait_for_stranded_count(simulation, 1);
-    assert_leaver_stays(simulation);
-    write_off(simulation, PAYMENT_COUNT);
-    wait_for_retirement(simulation);
+    for genesis_version in [GENESIS_VERSION, 3] {
+        let simulation = &mut start_with_stranded_leaver(genesis_version);
+        start_checkpoints(simulation);
+        (1..PAYMENT_COUNT).for_each(|position| write_off(simulation, position));
+        wait_for_stranded_count(simulation, 1);
+        assert_leaver_stays(simulation);
+        write_off(simulation, PAYMENT_COUNT);
+        wait_for_retirement(simulation);
+    }
 }
 
 #[test]
@@ -178,21 +204,87 @@ fn leaver_is_retired_after_its_stranded_payments_and_totals_are_erased() {
 }
 
 #[test]
-fn leaver_that_was_stranded_before_the_upgrade_is_drained_once_more() {
-    let simulation = &mut start_with_stranded_leaver(2);
-    let earlier_drain = find_drain(simulation).unwrap().id;
-    simulation.activate_latest_version();
-    assert_leaver_stays(simulation);
-    let drain = find_drain(simulation).unwrap();
-    assert!(drain.id > earlier_drain && drain.stranded_count == PAYMENT_COUNT, "{drain:?}");
-    assert_leaver_stays(simulation);
-    assert_eq!(find_drain(simulation), Some(drain));
-    restart_auditors(simulation, &LOST, DiskState::Old, 0);
+fn leaver_that_was_stranded_before_the_upgrade_reports_without_a_further_drain() {
+    for genesis_version in [2, 3] {
+        let simulation = &mut start_with_stranded_leaver(genesis_version);
+        simulation.activate_latest_version();
+        assert_leaver_stays(simulation);
+        wait_for_stranded_count(simulation, PAYMENT_COUNT);
+        let drain = find_drain(simulation);
+        assert_leaver_stays(simulation);
+        assert_eq!(find_drain(simulation), drain);
+        restart_auditors(simulation, &LOST, DiskState::Old, 0);
+        wait_for_retirement(simulation);
+    }
+}
+
+#[test]
+fn absent_leaver_is_retired_only_after_its_return_or_its_declared_loss() {
+    for returns in [true, false] {
+        let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
+        let crash = crash_auditors(simulation, &[LEAVER]);
+        simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+        assert_leaver_stays(simulation);
+        assert!(
+            simulation.list_rows()[&1].iter().any(|(id, _)| id.0 == 7),
+            "the row has not moved"
+        );
+        assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::Report));
+        match returns {
+            true => simulation.end_fault(crash),
+            false => simulation.change_auditors(0, &[LEAVER], Departure::Loss { is_forced: false }),
+        }
+        wait_for_retirement(simulation);
+    }
+}
+
+#[test]
+fn leaver_whose_lost_disk_is_fully_repaired_is_retired() {
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
+    erase_disks(simulation, &[LEAVER]);
+    simulation.change_auditors(1, &[LEAVER], Departure::Drain);
     wait_for_retirement(simulation);
 }
 
 #[test]
-fn repeated_drain_starts_only_while_the_leaver_reports() {
+fn lost_report_is_requested_again_at_growing_intervals() {
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
+    drop_vault_reports(simulation);
+    simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+    assert!(!run_until(simulation, 100_000, is_retired));
+    let events =
+        simulation.blocks().iter().flat_map(|it| it.certified.result.list_maintenance_events());
+    assert_eq!(events.filter(|it| matches!(it, MaintenanceEvent::VaultQueried(..))).count(), 4);
+    simulation.set_post_filter(|_| true);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn leaver_is_retired_after_more_write_offs_than_one_report_lists() {
+    let payment_count = VaultReport::MAX_POSITION_COUNT + 10;
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), payment_count);
+    strand_leaver(simulation);
+    start_checkpoints(simulation);
+    let mut positions = BTreeSet::from_iter(1..payment_count as u64);
+    while !positions.is_empty() {
+        let list_lost = |it: &Simulation| {
+            Vec::from_iter(
+                it.get_status().blockage.lost.into_iter().filter(|it| positions.contains(it)),
+            )
+        };
+        assert!(run_until(simulation, TIMEOUT_MS, |it| !list_lost(it).is_empty()));
+        let lost = list_lost(simulation);
+        write_off_positions(simulation, &lost);
+        positions.retain(|it| !lost.contains(it));
+    }
+    wait_for_stranded_count(simulation, 1);
+    assert_leaver_stays(simulation);
+    write_off(simulation, payment_count as u64);
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn leaver_that_is_absent_at_the_upgrade_stays() {
     let simulation = &mut start_with_stranded_leaver(2);
     let earlier_drain = find_drain(simulation).unwrap();
     let crash = crash_auditors(simulation, &[LEAVER]);
@@ -206,24 +298,22 @@ fn repeated_drain_starts_only_while_the_leaver_reports() {
 }
 
 #[test]
-fn repeated_drain_waits_for_the_claim_of_the_leaver() {
+fn retirement_after_the_upgrade_waits_for_the_report_of_the_leaver() {
     let simulation = &mut start_with_payments(create_config(2), 1);
     // The row keeps 2 holders, so an absent leaver cannot be its fourth.
     let vault = simulation.get_vault(AuditorId(5));
     vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
     strand_leaver(simulation);
-    simulation.set_post_filter(|post| {
-        post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
-    });
+    drop_vault_reports(simulation);
     simulation.activate_latest_version();
     assert_leaver_stays(simulation);
-    assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
+    assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::Report));
     simulation.set_post_filter(|_| true);
     wait_for_stranded_count(simulation, 1);
 }
 
 #[test]
-fn leaver_is_retired_after_the_loss_of_the_other_leaver_that_held_the_stranded_row() {
+fn stranded_row_keeps_only_the_leaver_that_holds_it() {
     let config = Config { schedule: create_config(GENESIS_VERSION).schedule, ..Config::new(0, 12) };
     let simulation = &mut start_with_payments(config, 1);
     let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
@@ -231,26 +321,31 @@ fn leaver_is_retired_after_the_loss_of_the_other_leaver_that_held_the_stranded_r
     erase_disks(simulation, &holders[3..]);
     simulation.run_for(5000);
     simulation.change_auditors(0, &[holders[0], other], Departure::Drain);
-    let has_retired_other = |it: &Simulation| !it.network().is_current(NodeId::Auditor(other));
-    assert!(!run_until(simulation, 30_000, has_retired_other));
+    assert!(run_until(simulation, TIMEOUT_MS, |it| !it
+        .network()
+        .is_current(NodeId::Auditor(other))));
+    let has_retired = |it: &Simulation| !it.network().is_current(NodeId::Auditor(holders[0]));
+    assert!(!run_until(simulation, 30_000, has_retired));
     simulation.change_auditors(0, &holders[..1], Departure::Loss { is_forced: true });
-    assert!(run_until(simulation, TIMEOUT_MS, has_retired_other));
+    assert!(run_until(simulation, TIMEOUT_MS, has_retired));
 }
 
 #[test]
-fn leaver_with_more_stranded_rows_than_the_ledger_tracks_is_retired_after_their_repair() {
-    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1100);
-    for auditor in LOST {
-        let vault = simulation.get_vault(auditor);
-        vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+fn leaver_with_more_stranded_rows_than_one_report_lists_is_retired_after_their_repair() {
+    for genesis_version in [GENESIS_VERSION, 3] {
+        let simulation = &mut start_with_payments(create_config(genesis_version), 1100);
+        for auditor in LOST {
+            let vault = simulation.get_vault(auditor);
+            vault.apply(vault.get_height(), &[Change::Erase(1..2)]).unwrap();
+        }
+        strand_leaver(simulation);
+        restart_auditors(simulation, &LOST, DiskState::Old, 0);
+        wait_for_stranded_count(simulation, 1);
+        assert_leaver_stays(simulation);
+        start_checkpoints(simulation);
+        write_off(simulation, 1);
+        wait_for_retirement(simulation);
     }
-    strand_leaver(simulation);
-    restart_auditors(simulation, &LOST, DiskState::Old, 0);
-    wait_for_stranded_count(simulation, 1);
-    assert_leaver_stays(simulation);
-    start_checkpoints(simulation);
-    write_off(simulation, 1);
-    wait_for_retirement(simulation);
 }
 
 #[test]
@@ -298,37 +393,36 @@ fn rows_of_totals_keep_a_leaver_but_count_as_no_transactions() {
     let schedule = Schedule { retention_ms: Some(2000), ..simulation.get_status().schedule };
     decide_motion(simulation, &Motion::SetSchedule(schedule)).unwrap();
     wait_for_stranded_count(simulation, totals_count);
-    assert_eq!(get_counts(simulation, find_drain(simulation).unwrap()), (0, 0));
+    let wait = get_wait(simulation, LEAVER);
+    assert!(
+        matches!(wait, Some(RetirementWait::Rows(rows)) if rows.first_position >= TOTALS_START)
+    );
     assert_leaver_stays(simulation);
     restart_auditors(simulation, &LOST, DiskState::Old, 0);
     wait_for_retirement(simulation);
-    assert_eq!(find_drain(simulation).unwrap().stranded_totals_count, 0);
 }
 
-/// The ledger records the leaver's loss only after the drain has started.
+/// The ledger records the leaver's loss only after it has asked for the report.
 #[test]
-fn repeated_drain_waits_for_a_leaver_that_starts_without_its_disk() {
+fn retirement_waits_for_a_leaver_that_starts_without_its_disk() {
     let simulation = &mut start_with_payments(create_config(2), 1);
     simulation.back_up_disk(LEAVER);
     strand_leaver(simulation);
-    simulation.set_post_filter(|post| {
-        post.auditor != LEAVER || !matches!(post.body, PostBody::Reshare(ResharePost::Claim(_)))
-    });
+    drop_vault_reports(simulation);
     simulation.activate_latest_version();
     simulation.run_for(1000);
-    assert_eq!(find_drain(simulation).unwrap().end_time_ms, None);
+    assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::Report));
     erase_disks(simulation, &[LEAVER]);
     simulation.set_post_filter(|_| true);
     assert_leaver_stays(simulation);
-    wait_for_stranded_count(simulation, 1);
+    assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::LostDisk));
     restart_auditors(simulation, &[&[LEAVER], &LOST[..2]].concat(), DiskState::Old, 0);
     wait_for_retirement(simulation);
     assert!(simulation.list_rows()[&1].iter().map(|(id, _)| id.0).eq(1..=7));
 }
 
 #[test]
-#[should_panic(expected = "the leaver is retired")]
-fn known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
+fn first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
     let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
     simulation.back_up_disk(LEAVER);
     erase_disks(simulation, &[&[LEAVER], &LOST[..]].concat());
@@ -337,9 +431,21 @@ fn known_issue_first_drain_waits_for_a_leaver_that_starts_without_its_disk() {
     assert!(!run_until(simulation, 60_000, is_retired), "the leaver is retired");
 }
 
+/// No auditor claims the row, so the repairs count none as stranded.
 #[test]
-#[should_panic(expected = "the only holder is retired")]
-fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row() {
+fn leaver_stays_after_every_holder_has_started_without_its_disk() {
+    let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
+    erase_disks(simulation, &Vec::from_iter((0..7).map(AuditorId)));
+    simulation.run_for(60_000);
+    simulation.change_auditors(1, &[LEAVER], Departure::Drain);
+    assert_leaver_stays(simulation);
+    assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::LostDisk));
+    simulation.change_auditors(0, &[LEAVER], Departure::Loss { is_forced: false });
+    wait_for_retirement(simulation);
+}
+
+#[test]
+fn absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row() {
     let config = Config { schedule: create_config(GENESIS_VERSION).schedule, ..Config::new(0, 12) };
     let simulation = &mut start_with_payments(config, 1);
     let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|&(id, _)| id));
@@ -351,8 +457,8 @@ fn known_issue_absent_leaver_is_not_retired_while_it_is_the_only_holder_of_a_row
     assert!(!run_until(simulation, 300_000, has_retired), "the only holder is retired");
 }
 
-/// Drains [`LEAVER`] and `other_leavers` with more stranded rows than the ledger tracks, which then expire.
-fn expire_untracked_rows(other_leavers: &[AuditorId]) {
+/// Drains [`LEAVER`] and `other_leavers` with more stranded rows than one report lists, which then expire.
+fn expire_unlisted_rows(other_leavers: &[AuditorId]) {
     let config = Config {
         spare_auditor_firms: vec![FirmId(0), FirmId(1)],
         ..create_config(GENESIS_VERSION)
@@ -382,12 +488,11 @@ fn expire_untracked_rows(other_leavers: &[AuditorId]) {
 }
 
 #[test]
-fn leaver_is_retired_after_its_untracked_rows_expire() {
-    expire_untracked_rows(&[]);
+fn leaver_is_retired_after_its_unlisted_rows_expire() {
+    expire_unlisted_rows(&[]);
 }
 
 #[test]
-#[should_panic(expected = "the leaver is not retired")]
-fn known_issue_leavers_with_a_lost_disk_are_retired_after_their_untracked_rows_expire() {
-    expire_untracked_rows(&LOST[..1]);
+fn leavers_with_a_lost_disk_are_retired_after_their_unlisted_rows_expire() {
+    expire_unlisted_rows(&LOST[..1]);
 }

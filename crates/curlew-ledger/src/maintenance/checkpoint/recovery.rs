@@ -50,8 +50,7 @@ impl Checkpoints {
                         + context.network.protocol().checkpoint_repair_timeout_ms / 2,
                     repair_mode,
                 )),
-                is_repeated_drain: false,
-                counts_all_stranded_rows: false,
+                ..Scope::default()
             };
             task.retry.request_repair(
                 context,

@@ -11,6 +11,7 @@ use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, count_f
 use serde::{Deserialize, Serialize};
 
 use super::campaign::{Campaign, Progress};
+use super::compat::aborts::counts_aborts;
 use super::evidence::Evidence;
 use super::planning::{Assignment, KnownFaults, PLAN_HAS_SEED, Planner};
 use super::seats::NewSeats;
@@ -54,9 +55,9 @@ pub(super) struct Attempt {
     share_receipts: BTreeMap<AuditorId, PositionSet>,
     #[serde(with = "curlew_messages::codec::since_v3")]
     is_checkpoint_request: bool,
-    /// The posts [`ResharePost::NoFurtherHolder`].
+    /// Only under version 3, the posts [`ResharePost::NoFurtherHolder`].
     #[serde(with = "curlew_messages::codec::since_v3")]
-    rows_without_further_holder: BTreeMap<AuditorId, PositionSet>,
+    pub(super) rows_without_further_holder: BTreeMap<AuditorId, PositionSet>,
     /// Measures the current step.
     #[serde(with = "curlew_messages::codec::since_v3")]
     stopwatch: Stopwatch,
@@ -111,7 +112,7 @@ impl JobProtocol for Attempt {
             (
                 Step::Storing(_) | Step::CheckingTags { .. },
                 ResharePost::NoFurtherHolder(positions),
-            ) if context.network.protocol().tracks_stranded_rows => {
+            ) if counts_aborts(context) => {
                 self.rows_without_further_holder.insert(auditor, positions);
             }
             (Step::CheckingTags { round, .. }, ResharePost::TagsChecked(results)) => {
@@ -317,7 +318,7 @@ impl Attempt {
 
     /// Returns the positions of the plan that the auditors of at least 4 firms list. The 6 holders
     /// of a row include 4 honest ones, and 3 firms cannot keep an old generation from its erasure.
-    fn list_reported<T>(
+    pub(super) fn list_reported<T>(
         &self,
         context: &Context<'_>,
         posts: &BTreeMap<AuditorId, T>,
@@ -334,31 +335,6 @@ impl Attempt {
         let is_reported =
             |position: &u64| usize::from(counts[(position - range.start) as usize]) >= THRESHOLD;
         self.assignment.positions.iter().filter(is_reported).collect()
-    }
-
-    /// Counts this attempt's abort, and returns those of the `inconclusive` rows that move without a tag check.
-    ///
-    /// Any new holder can prevent that check, and among 7 firms a lying one always has a seat. One liar cannot
-    /// change 5 values on a cubic, and 2 leave a row without a further holder only 3 honest shares in any case.
-    fn record_abort(
-        &mut self,
-        context: &Context<'_>,
-        job: JobId,
-        inconclusive: &PositionSet,
-    ) -> PositionSet {
-        let reported = self.list_reported(context, &self.rows_without_further_holder, |set| set);
-        let positions = reported.subtract(&reported.subtract(inconclusive));
-        let is_counted = !positions.is_empty() && !context.is_congested();
-        let Some(abort_limit) = self.assignment.abort_limit.filter(|_| is_counted) else {
-            return PositionSet::default();
-        };
-        let is_down =
-            |&id: &AuditorId| context.is_unresponsive(id) || context.jobs.has_left(job, id);
-        let has_outage =
-            self.assignment.has_outage || self.assignment.participants.iter().any(is_down);
-        let aborts = &mut self.task.details.aborts;
-        aborts.record_abort(context.now.confirmed_ms, has_outage);
-        if aborts.has_timed_out(abort_limit) { positions } else { PositionSet::default() }
     }
 
     fn commit_rows(
@@ -380,10 +356,16 @@ impl Attempt {
             false => conflicting.clone(),
         };
         let inconclusive = tagged.subtract(&passed).subtract(&failed_tags).subtract(&conflicting);
-        let uncheckable = self.record_abort(context, job, &inconclusive);
+        // The mark is permanent, and one new holder or a broken link suffices to abort a check.
+        let unforced = match context.network.protocol().moves_rows_after_aborts {
+            true => {
+                let uncheckable = self.record_abort(context, job, &inconclusive);
+                self.assignment.positions.subtract(&unchecked).subtract(&uncheckable)
+            }
+            false => self.assignment.positions.subtract(&unchecked.subtract(&inconclusive)),
+        };
         let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
-        let unforced = positions.subtract(&unchecked).subtract(&markable).subtract(&uncheckable);
-        let forced = positions.subtract(&unforced).subtract(&passed);
+        let forced = positions.subtract(&unforced.subtract(&markable)).subtract(&passed);
         let rejected = tagged.subtract(&passed).subtract(&forced);
         let (positions, missing) = seats.select_held(&positions.subtract(&rejected));
         let unverified = forced.subtract(&forced.subtract(&positions));

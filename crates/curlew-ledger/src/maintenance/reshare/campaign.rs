@@ -13,6 +13,7 @@ use curlew_messages::maintenance::reshare::{
 use curlew_messages::maintenance::{Losses, PositionSet, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
+use super::compat::drains::DrainRepetition;
 use super::task::{ReshareDetails, ReshareTask, Strategy};
 use super::window::Window;
 use crate::maintenance::Context;
@@ -39,12 +40,8 @@ pub(crate) struct Scope {
     pub(crate) positions: Option<PositionSet>,
     /// For a checkpoint's repair, a ledger time and the repair mode of the jobs that start after it.
     pub(crate) deadline: Option<(u64, RepairMode)>,
-    /// Whether an earlier drain of `avoided` has found stranded rows.
     #[serde(with = "curlew_messages::codec::since_v3")]
-    pub(crate) is_repeated_drain: bool,
-    /// Whether a drain also counts the stranded rows that its leavers do not claim.
-    #[serde(with = "curlew_messages::codec::since_v3")]
-    pub(crate) counts_all_stranded_rows: bool,
+    pub(crate) repetition: DrainRepetition,
 }
 
 /// What one job achieved.

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use curlew_crypto::THRESHOLD;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignId, RepairMode};
 use serde::{Deserialize, Serialize};
 
 use super::{Campaign, Losses, Purpose, Resharing, Scope, restrict_ranges};
 use crate::maintenance::Context;
+use crate::maintenance::round::count_firms;
 
 /// One auditor's findings since the start of its latest repair.
 #[derive(Default, Serialize, Deserialize)]
@@ -80,6 +82,24 @@ impl Resharing {
         self.losses.contains(auditor, 0) && !self.losses.is_permanent(auditor)
     }
 
+    /// Whether a disk that `auditor` has started without can have a share of a stranded row.
+    pub(crate) fn may_need_lost_disk(&self, auditor: AuditorId) -> bool {
+        self.has_undeclared_loss(auditor) || self.unconfirmed_repairs.contains(&auditor)
+    }
+
+    /// Call it before a loss leaves the record. A row that has lost 4 holders can have so few claims
+    /// that its repair takes them for those of liars, or none at all.
+    pub(super) fn record_unconfirmed_repairs(&mut self, context: &Context<'_>) {
+        let lost = Vec::from_iter(self.losses.iter().map(|(auditor, _)| auditor));
+        let corrupt =
+            self.list_corrupt().into_iter().chain(self.stranded_corruption.ranges.keys().copied());
+        if context.network.protocol().retires_on_vault_report
+            && count_firms(context.network, lost.iter().copied().chain(corrupt)) >= THRESHOLD
+        {
+            self.unconfirmed_repairs.extend(lost);
+        }
+    }
+
     /// Replaces the undeclared loss of `auditor` with corruption at all positions, so that the shares that it
     /// claims take part in repairs. The corruption that has stranded rows is repaired once more.
     pub(crate) fn withdraw_loss(&mut self, context: &Context<'_>, auditor: AuditorId) {
@@ -90,6 +110,7 @@ impl Resharing {
             campaign.losses.remove_repaired(&loss);
         }
         self.deferred_repairs.remove(&auditor);
+        self.unconfirmed_repairs.remove(&auditor);
         self.record_corruption(auditor, 0..u64::MAX);
         self.has_withdrawn_loss = true;
         self.stranded_corruption.withdrawal_height = context.now.height;

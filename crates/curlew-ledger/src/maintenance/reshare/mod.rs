@@ -5,12 +5,11 @@
 //! therefore count the new holders' acknowledgements without knowing the old committee, which only
 //! the holders remember.
 
-mod aborts;
 mod attempt;
 mod campaign;
+mod compat;
 mod deferral;
 mod disputes;
-mod drains;
 mod evidence;
 mod planning;
 mod scheduling;
@@ -20,7 +19,7 @@ mod task;
 pub(super) mod version_1;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
@@ -33,9 +32,9 @@ use serde::{Deserialize, Serialize};
 use self::attempt::{Attempt, Environment};
 use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
+use self::compat::drains::StrandedRows;
 use self::deferral::{DeferredRepair, StrandedCorruption};
 use self::disputes::Disputes;
-use self::drains::StrandedRows;
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -90,6 +89,9 @@ pub(crate) struct Resharing {
     stranded_rows: StrandedRows,
     #[serde(with = "curlew_messages::codec::since_v3")]
     stranded_corruption: StrandedCorruption,
+    /// The auditors whose loss was one of so many that its repair can have missed a row.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    unconfirmed_repairs: BTreeSet<AuditorId>,
 }
 
 impl Default for Resharing {
@@ -113,6 +115,7 @@ impl Default for Resharing {
             disputes: Disputes::default(),
             stranded_rows: StrandedRows::default(),
             stranded_corruption: StrandedCorruption::default(),
+            unconfirmed_repairs: BTreeSet::new(),
         }
     }
 }
@@ -323,6 +326,7 @@ impl Resharing {
             if matches!(campaign.status.purpose, Purpose::Loss(_))
                 && campaign.status.stranded_count == 0
             {
+                self.record_unconfirmed_repairs(context);
                 self.losses.remove_repaired(&campaign.losses);
             }
             self.finished

@@ -12,7 +12,8 @@ use curlew_messages::roster::Status;
 use serde::{Deserialize, Serialize};
 
 use super::campaign::Campaign;
-use super::drains::MAX_TRACKED_COUNT;
+use super::compat::aborts::record_outages;
+use super::compat::drains::DrainRepetition;
 use super::suspects::Suspects;
 use super::task::{ReshareTask, Strategy};
 use crate::maintenance::Context;
@@ -27,8 +28,6 @@ use crate::result_budget::limit_partial_claims;
 /// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
 /// to a further committee.
 const MAX_EXCLUDED_FIRM_COUNT: usize = 3;
-/// So many failed attempts include one with the longest receive timeout.
-const MIN_ABORT_LIMIT: u32 = 3;
 /// The most rows of a plan in which one auditor has a seat. A post lists each in at most two of its three sets, and
 /// then fits in an entry.
 const MAX_SEAT_COUNT: u64 = 140_000;
@@ -53,16 +52,16 @@ pub(super) struct Assignment {
     pub(super) may_miss_rows: bool,
     /// The part of the task that exceeds the job's size limit.
     pub(super) remainder: Option<ReshareTask>,
-    /// The result of [`get_abort_limit`].
+    /// Only under version 3, the aborted tag checks after which no other committee is left to try.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) abort_limit: Option<u32>,
-    /// Whether an active auditor has posted no claim, or a link between two claimants is broken.
+    /// Only under version 3, whether an active auditor has posted no claim, or a link between two claimants is broken.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) has_outage: bool,
     /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) needs_census: bool,
-    /// For a drain, the highest positions in `stranded_count`.
+    /// Only under version 3, a drain's highest positions in `stranded_count`.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded_positions: Vec<u64>,
 }
@@ -83,9 +82,7 @@ pub(super) struct Planner {
     #[serde(with = "curlew_messages::codec::since_v3")]
     is_drain: bool,
     #[serde(with = "curlew_messages::codec::since_v3")]
-    is_repeated_drain: bool,
-    #[serde(with = "curlew_messages::codec::since_v3")]
-    counts_all_stranded_rows: bool,
+    repetition: DrainRepetition,
 }
 
 /// The faults that the ledger knows when the claims are complete.
@@ -97,23 +94,12 @@ pub(super) struct KnownFaults<'a> {
     pub(super) bounds: ClaimBounds,
 }
 
-fn is_active(context: &Context<'_>, auditor: AuditorId) -> bool {
+pub(super) fn is_active(context: &Context<'_>, auditor: AuditorId) -> bool {
     context.network.get_status(NodeId::Auditor(auditor)) == Some(Status::Active)
 }
 
 fn can_form_committee(context: &Context<'_>, auditors: &BTreeSet<AuditorId>) -> bool {
     count_firms(context.network, auditors.iter().copied()) >= COMMITTEE_SIZE
-}
-
-/// Returns the number of a task's aborted tag checks after which no other committee is left to try. It is
-/// `None` if the authors of `claims` can form one without any given firm.
-fn get_abort_limit(context: &Context<'_>, claims: &Claims) -> Option<u32> {
-    let active = claims.keys().copied().filter(|&id| is_active(context, id));
-    // Each seat can need an attempt with another auditor of its firm.
-    let replacement_count =
-        if active.clone().count() > COMMITTEE_SIZE { COMMITTEE_SIZE } else { 0 };
-    (count_firms(context.network, active) == COMMITTEE_SIZE)
-        .then_some(MIN_ABORT_LIMIT + replacement_count as u32)
 }
 
 /// Returns the number of consecutive positions in which none of `receivers` can expect more than
@@ -162,8 +148,7 @@ impl Planner {
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
             is_drain: network.protocol().tracks_stranded_rows
                 && matches!(status.purpose, Purpose::Drain(_)),
-            is_repeated_drain: scope.is_repeated_drain,
-            counts_all_stranded_rows: scope.counts_all_stranded_rows,
+            repetition: scope.repetition,
         }
     }
 
@@ -180,13 +165,7 @@ impl Planner {
         let links = context.fault_table.links.list_broken(job, &claims.keys().copied().collect());
         let cover = self.select_cover(context, task, &claims, &links);
         let receivers = self.select_receivers(context, task, &claims, suspects, (&links, &cover));
-        let abort_limit = get_abort_limit(context, &claims);
-        let has_outage = !links.is_empty()
-            || network.auditors().any(|id| is_active(context, id) && !claims.contains_key(&id));
-        // An attempt without a plan records no abort, and the next abort would count its outage.
-        if has_outage {
-            task.details.aborts.record_outage();
-        }
+        let (abort_limit, has_outage) = record_outages(context, task, &claims, &links);
         // Most rows move without omitting a holder, which weakens their check.
         let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
         // Before the first attempt, the evidence is against a firm's suspects only.
@@ -305,8 +284,10 @@ impl Planner {
         let absent =
             self.expected.iter().chain(&self.evicted).filter(|id| !claims.contains_key(id));
         let absent_firm_count = count_firms(network, absent.clone().copied());
+        let tracks_rows = self.is_drain && network.protocol().repeats_drains;
         let has_absent_leaver =
-            self.is_drain && absent.clone().any(|id| self.selector.avoided.contains(id));
+            tracks_rows && absent.clone().any(|id| self.selector.avoided.contains(id));
+        let counts_all_rows = tracks_rows && self.repetition.counts_all_stranded_rows;
         let missing_firm_count =
             count_firms(network, absent.chain(&self.lost).chain(corrupt).copied());
         let sets = claims.iter().map(|(&id, set)| (id, set));
@@ -347,19 +328,17 @@ impl Planner {
                 _ if count + absent_firm_count >= THRESHOLD && must_move(position) => {
                     assignment.uncertain_count += 1
                 }
-                _ if self.counts_all_stranded_rows
-                    || is_credible_partial_claim(count, missing_firm_count) =>
-                {
+                _ if counts_all_rows || is_credible_partial_claim(count, missing_firm_count) => {
                     stranded.push(position)
                 }
                 _ => {}
             }
         }
-        // Only a leaver's own word keeps it from retiring, or any liar could.
+        // The other claims can be those of any liar.
         if !self.selector.avoided.is_empty() {
             let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
             let held = held.flat_map(|set| set.iter_range(task.range.clone()));
-            if !has_absent_leaver && !self.counts_all_stranded_rows {
+            if !has_absent_leaver && !counts_all_rows {
                 stranded.clear();
             }
             stranded.extend(held.filter(|position| positions.binary_search(position).is_err()));
@@ -384,15 +363,8 @@ impl Planner {
             assignment.needs_census =
                 !is_confirmed && (self.is_drain || stranded.iter().any(is_doubtful));
         }
-        // An absent leaver may hold a row that this job or an earlier drain has found stranded.
-        let awaits_census = assignment.needs_census && task.details.unconfirmed_attempt_count == 0;
-        let has_stranded_row = !stranded.is_empty() && !awaits_census;
-        if has_absent_leaver && (has_stranded_row || self.is_repeated_drain) {
-            assignment.uncertain_count = assignment.uncertain_count.max(1);
-        }
-        if self.is_drain {
-            let first_tracked = stranded.len().saturating_sub(MAX_TRACKED_COUNT);
-            assignment.stranded_positions = stranded[first_tracked..].to_vec();
+        if tracks_rows {
+            self.repetition.track_rows(task, &stranded, has_absent_leaver, &mut assignment);
         }
         assignment.stranded_count = stranded.len() as u64;
         Assignment {

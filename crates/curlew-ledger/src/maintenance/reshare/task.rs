@@ -10,8 +10,8 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::RepairMode;
 use serde::{Deserialize, Serialize};
 
-use super::aborts::AbortHistory;
 use super::campaign::Progress;
+use super::compat::aborts::AbortHistory;
 use crate::maintenance::driver::{Backoff, RangeTask, TaskDetails};
 
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 4000;

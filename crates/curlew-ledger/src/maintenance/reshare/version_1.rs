@@ -63,6 +63,7 @@ impl From<Resharing> for super::Resharing {
             missing_seats_due_ms: old.missing_seats_due_ms,
             last_refresh_ms: old.last_refresh_ms,
             deferred_repairs: Default::default(),
+            unconfirmed_repairs: Default::default(),
             has_withdrawn_loss: false,
             disputes: Default::default(),
             stranded_rows: Default::default(),

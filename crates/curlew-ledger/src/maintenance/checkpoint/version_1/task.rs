@@ -208,8 +208,7 @@ impl StuckCheckpoint {
                     .collect(),
                 positions: None,
                 deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
-                is_repeated_drain: false,
-                counts_all_stranded_rows: false,
+                ..Scope::default()
             };
             let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
             task.repair = Some((self.repair.start_campaign(context, resharing, scope), end_ms));

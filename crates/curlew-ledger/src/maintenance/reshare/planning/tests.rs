@@ -55,8 +55,7 @@ fn plan_job(
         repair_mode: RepairMode::Normal,
         max_row_count: usize::MAX,
         is_drain: false,
-        is_repeated_drain: false,
-        counts_all_stranded_rows: false,
+        repetition: DrainRepetition::default(),
     };
     let bounds = ClaimBounds { has_unacknowledged_seats: false, liar_count: 2 };
     let faults = KnownFaults { suspects: &Suspects::default(), corrupt: &[], bounds };

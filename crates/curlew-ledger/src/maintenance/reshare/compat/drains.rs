@@ -11,18 +11,24 @@ use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose}
 use curlew_messages::maintenance::{Losses, PositionSet, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
-use super::{Resharing, Scope};
 use crate::maintenance::Context;
+use crate::maintenance::reshare::planning::Assignment;
+use crate::maintenance::reshare::task::ReshareTask;
+use crate::maintenance::reshare::{Resharing, Scope};
 
 /// The most tracked positions of one drain. The highest are kept, since they expire last.
-pub(super) const MAX_TRACKED_COUNT: usize = 1024;
+const MAX_TRACKED_COUNT: usize = 1024;
 
 /// By drain, positions that its `stranded_count` includes.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct StrandedRows(BTreeMap<CampaignId, BTreeSet<u64>>);
+pub(in crate::maintenance::reshare) struct StrandedRows(BTreeMap<CampaignId, BTreeSet<u64>>);
 
 impl StrandedRows {
-    pub(super) fn add_positions(&mut self, drain: CampaignId, positions: &[u64]) {
+    pub(in crate::maintenance::reshare) fn add_positions(
+        &mut self,
+        drain: CampaignId,
+        positions: &[u64],
+    ) {
         for &position in positions {
             let tracked = self.0.entry(drain).or_default();
             tracked.insert(position);
@@ -30,6 +36,34 @@ impl StrandedRows {
                 tracked.pop_first();
             }
         }
+    }
+}
+
+/// How a job of a drain treats the stranded rows that its leavers do not claim.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct DrainRepetition {
+    /// Whether an earlier drain of the leavers has found stranded rows.
+    is_repeated: bool,
+    /// Whether the drain counts those rows even if every leaver has claimed.
+    pub(in crate::maintenance::reshare) counts_all_stranded_rows: bool,
+}
+
+impl DrainRepetition {
+    /// Records the `stranded` positions of a drain's job, and makes it wait for an absent leaver that
+    /// may hold a row that this job or an earlier drain has found stranded.
+    pub(in crate::maintenance::reshare) fn track_rows(
+        self,
+        task: &ReshareTask,
+        stranded: &[u64],
+        has_absent_leaver: bool,
+        assignment: &mut Assignment,
+    ) {
+        let awaits_census = assignment.needs_census && task.details.unconfirmed_attempt_count == 0;
+        if has_absent_leaver && (!stranded.is_empty() && !awaits_census || self.is_repeated) {
+            assignment.uncertain_count = assignment.uncertain_count.max(1);
+        }
+        let first_tracked = stranded.len().saturating_sub(MAX_TRACKED_COUNT);
+        assignment.stranded_positions = stranded[first_tracked..].to_vec();
     }
 }
 
@@ -43,7 +77,14 @@ fn get_leavers(campaign: &CampaignStatus) -> &[AuditorId] {
 
 impl Resharing {
     /// Subtracts from each drain's `stranded_count` the tracked rows that are in `moved`, erased or written off.
-    pub(super) fn update_stranded_counts(&mut self, context: &Context<'_>, moved: &[PositionSet]) {
+    pub(in crate::maintenance::reshare) fn update_stranded_counts(
+        &mut self,
+        context: &Context<'_>,
+        moved: &[PositionSet],
+    ) {
+        if !context.network.protocol().repeats_drains {
+            return self.stranded_rows.0.clear();
+        }
         let is_current = |&id: &AuditorId| context.network.is_current(NodeId::Auditor(id));
         self.stranded_rows.0.retain(|&id, tracked| {
             let running = self.campaigns.values_mut().map(|campaign| &mut campaign.status);
@@ -93,8 +134,7 @@ impl Resharing {
             drain.is_none_or(|it| !self.stranded_rows.0.contains_key(&it.id));
         self.finished.retain(|it| !get_leavers(it).contains(&leaver));
         let scope = Scope {
-            is_repeated_drain: true,
-            counts_all_stranded_rows,
+            repetition: DrainRepetition { is_repeated: true, counts_all_stranded_rows },
             ..self.create_full_scope(context, leavers.clone())
         };
         self.start_campaign(context, Purpose::Drain(leavers), scope, Losses::default());
