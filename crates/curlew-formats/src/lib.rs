@@ -4,6 +4,7 @@
 //! field, and never holds an amount or a party of a payment.
 
 mod balances;
+mod compat;
 mod error;
 mod identifier;
 mod iso20022;

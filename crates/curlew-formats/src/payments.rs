@@ -2,16 +2,15 @@
 
 mod csv_reader;
 mod csv_writer;
-mod former_fields;
 mod iso20022;
 mod list_cells;
 
 use std::io::Read;
 
+pub use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::{PaymentRecord, is_uetr_id};
-pub use former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use list_cells::format_list_cell;
 
 use crate::source::Source;

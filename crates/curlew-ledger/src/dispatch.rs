@@ -73,11 +73,6 @@ impl Ledger {
         let DispatchedEntries { events, reported, maintenance, .. } = output;
         let (state, network, protocol) = (&mut self.state, &self.network, self.network.protocol());
         match body {
-            EntryBody::SessionOpening(opening) => {
-                let member = &mut state.members[usize::from(opening.member.0)];
-                let is_opened = member.open_session(opening.session);
-                events.extend(is_opened.then_some(Event::SessionOpened(opening)));
-            }
             EntryBody::ShardClaim(claim) => events.extend(state.apply_claim(claim)),
             EntryBody::Submission(submission) => output.submissions.push((entry_index, submission)),
             EntryBody::Report(report) => self.apply_report(&report, reported),
@@ -103,18 +98,11 @@ impl Ledger {
             EntryBody::Post(post) => maintenance.posts.push(post),
             EntryBody::ApprovalRequest(request) => match &request.proposal {
                 _ if !protocol.has_approval_requests => {}
-                Proposal::Motion(motion) if !motion.is_supported(protocol) => {}
                 Proposal::Motion(_) => maintenance.requests.push(request),
                 Proposal::Policy(parts) => {
                     state.governance.apply_request(network, state.now, &request, parts);
                 }
             },
-            EntryBody::Approval(approval) if !approval.motion.is_supported(protocol) => {}
-            EntryBody::Approval(approval) if protocol.has_approval_requests => {
-                maintenance.requests.push(approval.into());
-            }
-            EntryBody::Approval(approval) => maintenance.approvals.push(approval),
-            EntryBody::Time(attestation) => maintenance.times.push(attestation.into()),
             EntryBody::ClockReading(reading) => {
                 maintenance.times.extend(protocol.has_clock_readings.then_some(reading));
             }
@@ -122,9 +110,12 @@ impl Ledger {
             EntryBody::HistoryReport(report) => {
                 state.maintenance.history_queries.apply_report(network, report)
             }
-            EntryBody::ActivationV3(it) => output.activations.push((ProtocolVersion::V3, it)),
             EntryBody::Activation(version, it) => output.activations.push((version, it)),
-            EntryBody::CutOffV1(..) => {}
+            EntryBody::SessionOpening(_)
+            | EntryBody::Approval(_)
+            | EntryBody::CutOffV1(..)
+            | EntryBody::Time(_)
+            | EntryBody::ActivationV3(_) => self.dispatch_superseded_entry(body, output),
         }
     }
 }

@@ -13,6 +13,7 @@ mod assignment;
 mod audience;
 mod batch;
 mod clock;
+mod compat;
 mod deadline;
 mod dispatch;
 mod execution;
@@ -33,9 +34,7 @@ mod settlement;
 mod snapshot;
 mod suspension;
 mod tally;
-mod upgrade;
 mod verifications;
-mod version_1;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +56,7 @@ pub use self::audience::Audiences;
 use self::batch::OpenBatch;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
+pub use self::compat::idle_check::{IdleCheck, IdleError};
 use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_upload_entries};
 use self::holdings::ShareCounts;
@@ -66,7 +66,6 @@ use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
 use self::segments::Segments;
 use self::suspension::Suspensions;
-pub use self::upgrade::{IdleCheck, IdleError};
 use crate::maintenance::Maintenance;
 
 /// A finalized block.

@@ -3,7 +3,8 @@
 use curlew_messages::ProtocolVersion;
 use curlew_messages::codec::{self, DecodeError};
 
-use crate::{Ledger, State, version_1};
+use crate::compat::state_v1;
+use crate::{Ledger, State};
 
 /// The earliest format that is written. A converted state of release 0.1.0 needs its fields.
 const MIN_WRITTEN_VERSION: ProtocolVersion = ProtocolVersion::V3;
@@ -18,7 +19,7 @@ impl State {
     pub(crate) fn from_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
         match snapshot.split_first() {
             Some((1, record)) => codec::with_fields_of(ProtocolVersion::V2, || {
-                codec::decode_idle::<version_1::State>(record).map(Self::from)
+                codec::decode_idle::<state_v1::State>(record).map(Self::from)
             }),
             Some((&number, record)) if let Ok(version) = ProtocolVersion::try_from(number) => {
                 codec::with_fields_of(version, || codec::decode(record))

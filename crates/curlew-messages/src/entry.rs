@@ -156,7 +156,7 @@ pub enum EntryBody {
     PolicyProposal(PolicyProposal),
     /// From an auditor.
     Post(Post),
-    /// From an operator.
+    /// From an operator of release 0.2.0 or earlier.
     Approval(Approval),
     /// Version 1 attested the cut-off of a date with it. It has no effect.
     CutOffV1(FirmId, SettlementDate),

@@ -12,6 +12,7 @@ pub mod block;
 pub mod byzantine;
 pub mod certificate;
 pub mod codec;
+pub mod compat;
 pub mod confirmation;
 mod draw;
 pub mod entry;

@@ -83,6 +83,8 @@ macro_rules! define_protocol_config {
 define_protocol_config! {
     // Blocks and entries.
 
+    /// `SessionOpening`, `Approval` and `Time` entries take effect. No current program sends them.
+    applies_superseded_entries: bool = true, V4 => false;
     /// A block's reports, expiries and job steps are limited by the size of its result.
     bounds_result_size: bool = false, V3 => true;
     /// A ledger node signs entries with its running key until the next epoch starts.

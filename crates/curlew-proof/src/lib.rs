@@ -24,6 +24,7 @@ mod challenge;
 mod circuit;
 mod codec;
 mod commitment;
+mod compat;
 mod dealing;
 mod evaluation;
 mod hidden;

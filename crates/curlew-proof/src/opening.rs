@@ -1,11 +1,10 @@
 //! The opening of a commitment, with which the receiving member checks its payment.
 
-mod version_1;
-
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Secret};
 use curlew_rules::{Payment, PublicTerms};
 
 use crate::commitment::{DealerRandomness, encode_payment, share_witness};
+use crate::compat::opening_v1;
 use crate::share_tree::{ShareTree, compute_commitment, hash_identity, hash_share};
 use crate::{CommitError, CompiledPolicy, commit};
 
@@ -52,7 +51,7 @@ pub fn find_opening(
     }
     let layout = policy.get_layout(committed.terms.size_class);
     let randomness = DealerRandomness::new(policy, payment, &committed.terms, seed);
-    let seats = version_1::create_seat_openings(layout, &committed.words, &randomness);
+    let seats = opening_v1::create_seat_openings(layout, &committed.words, &randomness);
     let current = committed.create_opening();
     for opening in [current.to_version_2(), Opening { seats, version: Version::One }] {
         if opening.compute_commitment(policy, payment)?.1 == *commitment {
@@ -113,7 +112,7 @@ impl Opening {
         let witness_keys = self.seats.each_ref().map(|seat| seat.witness_key.clone());
         let layout = policy.get_layout(terms.size_class);
         let section = match self.version {
-            Version::One => version_1::get_witness_section(layout),
+            Version::One => opening_v1::get_witness_section(layout),
             Version::Two | Version::Three => layout.get_witness_section(),
         };
         let shares = share_witness(layout, section, &witness_keys, &mut words);

@@ -110,7 +110,7 @@ fn run_blocks(fixture: &Fixture, payment_count: usize, block_count: u32) {
     let mut entries = fixture.approve_policy(fixture.network.firms(), 1, 0, &policy);
     entries.extend((0..MEMBER_COUNT).map(MemberId).map(|member| {
         let opening = SessionOpening { member, session: 1, nonce: Tag([0; 16]) };
-        fixture.sign_entry(EntryBody::SessionOpening(opening))
+        fixture.sign_entry(EntryBody::ShardClaim(opening.into()))
     }));
     let (mut ledger, mut due_votes) = (Ledger::new(fixture.network.clone()), Vec::new());
     let (mut totals, mut verdict_count) = ([Duration::ZERO; 3], 0);

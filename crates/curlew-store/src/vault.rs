@@ -7,6 +7,7 @@ mod blob;
 mod changes;
 mod chunk;
 mod compaction;
+mod compat;
 mod entries;
 mod inspection;
 mod interface;

@@ -1,7 +1,7 @@
 //! A payments file that is read twice: once to check all of it, and once to use it. Between the
 //! two, memory holds 40 bytes for each row.
 
-mod former_ids;
+mod compat;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -51,7 +51,7 @@ pub struct PaymentFile {
     path: PathBuf,
     content: Content,
     options: PaymentOptions,
-    former_ids: OnceLock<Arc<former_ids::FormerIds>>,
+    former_ids: OnceLock<Arc<compat::FormerIds>>,
 }
 
 enum Content {

@@ -7,10 +7,10 @@ use curlew_rules::{
     is_rounded_number, is_screened,
 };
 
-use super::former_fields::{FORMER_FIELDS_COLUMN, parse_former_fields};
 use super::list_cells::{find_wrapped_values, split_unquoted_values, split_values};
 use super::{LocatedPayment, PaymentOrigin};
 use crate::InputError;
+use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, parse_former_fields};
 use crate::identifier::{contains_institution_code, contains_wallet_address};
 use crate::source::Source;
 use crate::table::{

@@ -1,7 +1,7 @@
 //! The work on stored shares in a version 1 snapshot.
 
 use curlew_messages::codec::DecodeError;
-use curlew_messages::maintenance::schedule::version_1::Schedule;
+use curlew_messages::compat::schedule_v1::Schedule;
 use serde::{Deserialize, Deserializer};
 
 use super::checkpoint::version_1::{Checkpoints, StuckCheckpoint};

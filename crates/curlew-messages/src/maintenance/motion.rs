@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
 use crate::genesis::Member;
-use crate::protocol::ProtocolConfig;
 use crate::roster::RosterChanges;
 use crate::{FirmId, codec};
 
@@ -74,11 +73,6 @@ pub enum Motion {
 }
 
 impl Motion {
-    /// Whether `protocol` has this motion. An earlier release ignores the approval of any other.
-    pub fn is_supported(&self, protocol: &ProtocolConfig) -> bool {
-        !matches!(self, Self::ConfirmDate(_)) || protocol.confirms_clock_steps
-    }
-
     /// Returns the request, if the motion is for a re-audit.
     pub fn get_reaudit(&self) -> Option<&reaudit::Request> {
         match self {
@@ -93,7 +87,7 @@ impl Motion {
     }
 }
 
-/// A firm's approval of a motion in the blocks of earlier releases. The revised rules take it as an
+/// A firm's approval of a motion in the blocks of earlier releases. Version 3 takes it as an
 /// [`ApprovalRequest`](super::ApprovalRequest) without receipts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approval {

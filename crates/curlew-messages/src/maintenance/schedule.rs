@@ -1,7 +1,5 @@
 //! The periodic work of the ledger.
 
-pub mod version_1;
-
 use std::ops::RangeInclusive;
 
 use curlew_rules::SettlementDate;

@@ -44,7 +44,7 @@ impl Chain {
         chain.approve_policy(0..9, 1, 0, &draw_policy(0));
         let openings = [MEMBER, OTHER_MEMBER].map(|member| {
             let opening = SessionOpening { member, session: 1, nonce: Tag([0; 16]) };
-            chain.fixture.sign_entry(EntryBody::SessionOpening(opening))
+            chain.fixture.sign_entry(EntryBody::ShardClaim(opening.into()))
         });
         chain.execute_block(0, &openings);
         chain

@@ -48,7 +48,7 @@ fn create_chain_with_transactions() -> Chain {
 fn sign_approvals(chain: &Chain, firm_count: u8, motion: &Motion) -> Vec<Bytes> {
     let sign = |firm| {
         let approval = Approval { firm, height: chain.height, motion: motion.clone() };
-        chain.fixture.sign_entry(EntryBody::Approval(approval))
+        chain.fixture.sign_entry(EntryBody::ApprovalRequest(approval.into()))
     };
     (0..firm_count).map(FirmId).map(sign).collect()
 }

@@ -41,7 +41,7 @@ fn create_backlog() -> Chain {
         chain.execute_block(0, &Vec::from_iter(bodies.map(|body| chain.fixture.sign_entry(body))));
     };
     execute_for_members(&|member| {
-        EntryBody::SessionOpening(SessionOpening { member, session, nonce: tag })
+        EntryBody::ShardClaim(SessionOpening { member, session, nonce: tag }.into())
     });
     let terms = PublicTerms {
         kind: TransactionKind::Payment,

@@ -156,13 +156,13 @@ fn replaced_key_has_no_effect_even_on_a_prepared_entry() {
     let fixture = create_fixture();
     let mut ledger = Ledger::new(fixture.network.clone());
     let opening = SessionOpening { member: MEMBER, session: 1, nonce: Tag([0; 16]) };
-    let old_entries = [fixture.sign_entry(EntryBody::SessionOpening(opening))];
+    let old_entries = [fixture.sign_entry(EntryBody::ShardClaim(opening.into()))];
     ledger.prepare(&old_entries);
     let keystore = create_keystore(1);
     let rotation = RotateGatewayKey { member: MEMBER, public_key: keystore.public_key() };
     ledger.apply_roster_changes(&[rotation]).unwrap();
     assert_eq!(execute_block(&mut ledger, 1, &old_entries).events, []);
-    let entry = EntryBody::SessionOpening(opening).sign(&fixture.network, &keystore);
+    let entry = EntryBody::ShardClaim(opening.into()).sign(&fixture.network, &keystore);
     let result = execute_block(&mut ledger, 2, &[codec::encode(&entry).into()]);
-    assert_eq!(result.events, [Event::SessionOpened(opening)]);
+    assert_eq!(result.events, [Event::ShardsClaimed(Box::new(opening.into()))]);
 }

@@ -22,7 +22,8 @@ fn time_follows_the_honest_clocks_whatever_three_firms_attest() {
         (3..7, START + 3600, Some(START + 3610)),
     ] {
         for firm in firms.map(FirmId) {
-            let body = EntryBody::Time(TimeAttestation { firm, time: WallTime(time) });
+            let body =
+                EntryBody::ClockReading(TimeAttestation { firm, time: WallTime(time) }.into());
             simulation.add_entry(simulation.fixture().sign_entry(body));
         }
         simulation.run_for(10_000);

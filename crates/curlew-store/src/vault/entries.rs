@@ -3,8 +3,6 @@
 //! The fields that differ between most rows are numbers, each stored as its excess over the chunk's
 //! minimum in as few bits as the chunk needs. The other fields are an index into a dictionary.
 
-mod version_1;
-
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
@@ -33,11 +31,11 @@ const MAX_FIELD_OFFSET: usize = 63;
 const VERSION_PREFIX: [u8; 2] = [0, 2];
 
 #[derive(Serialize, Deserialize)]
-struct Header<Class = Entry> {
+pub(super) struct Header<Class = Entry> {
     /// Entries with the position of the chunk's first row, and zero in the other numeric fields.
-    classes: Vec<Class>,
-    minima: Numbers,
-    widths: [u8; FIELD_COUNT],
+    pub(super) classes: Vec<Class>,
+    pub(super) minima: Numbers,
+    pub(super) widths: [u8; FIELD_COUNT],
 }
 
 /// Encodes `entries`, which are not empty and do not descend by position.
@@ -112,7 +110,10 @@ impl EntryReader {
     /// Opens a cursor before the first of `row_count` rows.
     pub(super) fn new(mut bytes: Vec<u8>, row_count: usize) -> Result<Self, ReadError> {
         let (header, rest): (Header, _) = (bytes.strip_prefix(&VERSION_PREFIX))
-            .map_or_else(|| version_1::read_header(&bytes), postcard::take_from_bytes)
+            .map_or_else(
+                || super::compat::column_v1::read_header(&bytes),
+                postcard::take_from_bytes,
+            )
             .map_err(|_| ReadError::Corrupt)?;
         let position = header.classes.first().ok_or(ReadError::Corrupt)?.info.position;
         let mut row_bits = 0;

@@ -51,7 +51,9 @@ fn killed_cluster_keeps_its_payments_reports_certificates_and_advices() {
     listing.truncate(expected.as_array().unwrap().len());
     // The interrupted re-audit replaces these columns.
     for (row, expected) in listing.iter_mut().zip(expected.as_array().unwrap()) {
-        for key in ["sanctions_reaudit", "sanctions_reaudit_version"] {
+        let mark = row["sanctions_reaudit"].is_string().then_some("earlier_key_encoding");
+        assert_eq!(row["sanctions_reaudit_marks"], json!(mark), "{row}");
+        for key in ["sanctions_reaudit", "sanctions_reaudit_version", "sanctions_reaudit_marks"] {
             row[key] = expected[key].clone();
         }
     }

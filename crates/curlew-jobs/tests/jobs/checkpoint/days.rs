@@ -130,7 +130,7 @@ fn cut_off_needs_a_quorum_and_closes_all_earlier_dates() {
     let mut harness = Harness::start(config);
     harness.pay([(get_group(0, 1), 1, 4), (GROUP, 1, 4), (get_group(0, 4), 1, 4)]);
     let attest = |harness: &mut Harness, firm, time| {
-        let body = EntryBody::Time(TimeAttestation { firm: FirmId(firm), time });
+        let body = EntryBody::ClockReading(TimeAttestation { firm: FirmId(firm), time }.into());
         let entry = harness.simulation.fixture().sign_entry(body);
         harness.simulation.add_entry(entry);
     };

@@ -140,7 +140,9 @@ fn request_needs_a_quorum_of_firms() {
     let (network, height) = (simulation.fixture().network.clone(), simulation.get_status().height);
     for (approval_count, firm) in (1..=network.firm_quorum()).zip(network.firms()) {
         let approval = Approval { firm, height, motion: Motion::Reaudit(request.clone()) };
-        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::Approval(approval)));
+        simulation.add_entry(
+            simulation.fixture().sign_entry(EntryBody::ApprovalRequest(approval.into())),
+        );
         simulation.run_for(200);
         assert_eq!(
             simulation.get_status().reaudits.is_empty(),

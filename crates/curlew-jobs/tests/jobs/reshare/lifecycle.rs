@@ -182,11 +182,9 @@ fn motion_needs_a_quorum_and_cannot_be_replayed() {
     let mut network = Network::start(8, 1);
     let height = network.simulation.blocks().len() as u64;
     let sign = |firm| {
-        network.simulation.fixture().sign_entry(EntryBody::Approval(Approval {
-            firm,
-            height,
-            motion: Motion::Refresh,
-        }))
+        network.simulation.fixture().sign_entry(EntryBody::ApprovalRequest(
+            Approval { firm, height, motion: Motion::Refresh }.into(),
+        ))
     };
     let approvals: Vec<_> = (0..12).map(FirmId).map(sign).collect();
     let mut count_decisions = |approvals: &[bytes::Bytes]| {

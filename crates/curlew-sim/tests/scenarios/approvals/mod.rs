@@ -106,7 +106,7 @@ impl Chain {
         let policy = Policy::new(3, [create_limit_row(0)], create_list(0), SizeClass::Two).unwrap();
         chain.approve_policy(0..6, 1, 0, &policy).unwrap();
         let opening = SessionOpening { member: MEMBER, session: 1, nonce: Tag([0; 16]) };
-        chain.execute_block(0, &[chain.fixture.sign_entry(EntryBody::SessionOpening(opening))]);
+        chain.execute_block(0, &[chain.fixture.sign_entry(EntryBody::ShardClaim(opening.into()))]);
         chain
     }
 

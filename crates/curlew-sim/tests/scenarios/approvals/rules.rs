@@ -135,12 +135,12 @@ fn upgrade_voids_pending_approvals_and_remembers_decisions() {
         simulation.get_status()
     };
     let height = simulation.get_status().height;
-    let approvals = Vec::from_iter((0..5).map(|it| {
-        EntryBody::Approval(Approval { firm: FirmId(it), height, motion: pending.clone() })
-    }));
-    assert_eq!(add_entries(&mut simulation, &approvals[..4]).pending_motions.len(), 1);
+    let approve = |firm| Approval { firm: FirmId(firm), height, motion: pending.clone() };
+    let approvals = Vec::from_iter((0..4).map(approve).map(EntryBody::Approval));
+    let requests = Vec::from_iter((0..5).map(|it| EntryBody::ApprovalRequest(approve(it).into())));
+    assert_eq!(add_entries(&mut simulation, &approvals).pending_motions.len(), 1);
     simulation.activate_latest_version();
-    let height = add_entries(&mut simulation, &approvals).height;
+    let height = add_entries(&mut simulation, &requests).height;
     let late_runs = Vec::from_iter((0..8).map(|firm| {
         let request = ApprovalRequest::new(FirmId(firm), height, Proposal::Motion(first.clone()));
         EntryBody::ApprovalRequest(ApprovalRequest { intent: APPROVE, ..request })

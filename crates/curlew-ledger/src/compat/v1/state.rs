@@ -37,7 +37,7 @@ pub(crate) struct State {
     maintenance: Maintenance,
 }
 
-impl From<State> for super::State {
+impl From<State> for crate::State {
     fn from(old: State) -> Self {
         Self {
             now: old.now,

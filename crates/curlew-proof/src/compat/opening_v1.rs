@@ -5,22 +5,22 @@
 
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 
-use super::SeatOpening;
 use crate::authenticator::TaggedVector;
 use crate::commitment::{DealerRandomness, share_section};
 use crate::hidden::{FIXED_WORD_COUNT, SeatRandomness, hash_hidden_share};
 use crate::layout::{Layout, Section};
+use crate::opening::SeatOpening;
 
 const HIDDEN_SECTION: Section =
     Section { random_start: FIXED_WORD_COUNT - 2, word_count: FIXED_WORD_COUNT };
 
-pub(super) fn get_witness_section(layout: &Layout) -> Section {
+pub(crate) fn get_witness_section(layout: &Layout) -> Section {
     let random_start = layout.hidden.start;
     Section { random_start, word_count: random_start + layout.masks.len() }
 }
 
 /// Returns each seat's opening of the plaintext vector `words`, which has its authenticators.
-pub(super) fn create_seat_openings(
+pub(crate) fn create_seat_openings(
     layout: &Layout,
     words: &[Element],
     randomness: &DealerRandomness,

@@ -6,7 +6,7 @@ use curlew_messages::report::SeatSet;
 use curlew_rules::{MemberId, Outcome, PublicTerms};
 use serde::Deserialize;
 
-use super::Header;
+use crate::vault::entries::Header;
 use crate::vault::row::{Encoding, Entry, Shape};
 use crate::vault::{Provenance, RowInfo};
 
@@ -51,7 +51,7 @@ impl From<Class> for Entry {
 }
 
 /// Returns the header at the start of `bytes`, and the bytes after it.
-pub(super) fn read_header(bytes: &[u8]) -> postcard::Result<(Header, &[u8])> {
+pub(in crate::vault) fn read_header(bytes: &[u8]) -> postcard::Result<(Header, &[u8])> {
     let (Header::<Class> { classes, minima, widths }, rows) = postcard::take_from_bytes(bytes)?;
     Ok((Header { classes: classes.into_iter().map(Entry::from).collect(), minima, widths }, rows))
 }

@@ -1,0 +1,3 @@
+//! The formats of earlier releases whose commitments can still be opened.
+
+pub(crate) mod opening_v1;

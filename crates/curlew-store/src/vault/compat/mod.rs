@@ -1,0 +1,3 @@
+//! The readers of the formats of earlier releases.
+
+pub(super) mod column_v1;
