@@ -87,7 +87,7 @@ impl Auditor {
     }
 
     /// Marks the earlier, unsettled batches whose shares the block of `result` records as lost. Only the
-    /// revised rules do that, and they list the holdings in the same block.
+    /// rules from protocol version 3 on do that, and they list the holdings in the same block.
     pub(crate) fn mark_lost_batches(&mut self, result: &BlockResult) {
         let list_events = || result.list_maintenance_events();
         if !list_events().any(|event| matches!(event, MaintenanceEvent::HoldingsListed(_))) {

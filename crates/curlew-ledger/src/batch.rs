@@ -1,5 +1,6 @@
 //! The ledger's count of acknowledgements and votes for one batch.
 
+#[path = "compat/v1/batch.rs"]
 pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,6 +7,7 @@
 
 mod approvals;
 mod changes;
+#[path = "compat/v1/governance.rs"]
 pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -70,7 +71,7 @@ struct Proposal {
 pub(crate) struct Governance {
     in_force: Option<(PolicyId, Bytes)>,
     proposals: BTreeMap<FirmId, Proposal>,
-    /// Only before the revised rules.
+    /// Only before protocol version 3.
     approvals: Approvals,
     /// The digest of the daily limits in force.
     daily_limits: Option<Digest>,

@@ -28,7 +28,7 @@ pub(crate) struct ShareCounts {
     digests: Vec<ShareDigest>,
     /// Whether a count has increased since the last event.
     has_increased: bool,
-    /// Whether a block was executed under the revised rules.
+    /// Whether a block was executed under protocol version 3 or later.
     has_started: bool,
 }
 

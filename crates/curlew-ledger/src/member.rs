@@ -1,6 +1,7 @@
 //! Which submissions of a member the ledger admits: its sessions, their shards and sequence numbers,
 //! and its throttle.
 
+#[path = "compat/v1/member.rs"]
 pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};

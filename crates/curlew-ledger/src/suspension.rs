@@ -5,6 +5,7 @@
 //! that contradicts a verdict.
 
 mod observers;
+#[path = "compat/v1/suspension.rs"]
 pub(crate) mod version_1;
 
 use std::collections::BTreeSet;

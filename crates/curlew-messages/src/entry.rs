@@ -110,7 +110,7 @@ pub struct Submission {
     pub records: Vec<TransactionRecord>,
 }
 
-/// One chunk of the next policy. Before the revised rules it was also the firm's approval.
+/// One chunk of the next policy. Before protocol version 3 it was also the firm's approval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyProposal {
     /// The uploading firm.

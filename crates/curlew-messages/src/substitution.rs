@@ -17,7 +17,7 @@ use crate::{AuditorId, IndexSet, Network, NodeId, codec};
 /// With this many firms, 3 faulty ones cannot withhold both a seat and all its substitutes.
 pub const MIN_SUBSTITUTION_FIRM_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - 1;
 
-/// Whether the revised rules require 7 verified seats while `active_firm_count` firms of `network` have
+/// Whether the rules require 7 verified seats while `active_firm_count` firms of `network` have
 /// active auditors. With 7 of them there is no substitute, so one firm's outage would stop all payments.
 /// A network whose ledger tolerates 3 Byzantine firms requires them even then.
 pub fn requires_all_seats(network: &Network, active_firm_count: usize) -> bool {

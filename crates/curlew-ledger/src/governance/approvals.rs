@@ -1,4 +1,4 @@
-//! The changes of the policy that each firm has approved, in the blocks before the revised rules.
+//! The changes of the policy that each firm has approved, in the blocks before protocol version 3.
 //!
 //! An approval covers the parts in which a proposed policy differs from the one in force, so it
 //! outlasts a new version that changes other parts.

@@ -1,4 +1,4 @@
-//! Policy changes under the revised rules, in which approvals name parts and uploads approve nothing.
+//! Policy changes under protocol version 3 or later, in which approvals name parts and uploads approve nothing.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ struct PendingPart {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Changes {
     book: ApprovalBook<()>,
-    /// The parts in force. It is empty until the first block under the revised rules.
+    /// The parts in force. It is empty until the first block under protocol version 3 or later.
     part_digests: BTreeMap<PolicyPart, Digest>,
     has_current_encoding: bool,
     rule_versions: RuleVersions,

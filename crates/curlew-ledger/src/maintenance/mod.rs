@@ -20,6 +20,7 @@ pub mod reshare;
 mod retention;
 mod round;
 mod services;
+#[path = "../compat/v1/maintenance.rs"]
 pub(crate) mod version_1;
 mod write_off;
 
@@ -58,7 +59,7 @@ use self::write_off::WriteOffs;
 #[derive(Default)]
 pub(crate) struct MaintenanceEntries {
     pub(crate) posts: Vec<Post>,
-    /// Only before the revised rules.
+    /// Only before protocol version 3.
     pub(crate) approvals: Vec<Approval>,
     pub(crate) requests: Vec<ApprovalRequest>,
     /// The answers to the requests for policy changes.

@@ -1,9 +1,10 @@
 //! Changes that take effect when a quorum of firms has approved them.
 //!
-//! `decisions` counts the approvals. The counting in this file is that of the blocks before the revised rules.
+//! `decisions` counts the approvals. The counting in this file is that of the blocks before protocol version 3.
 
 mod decisions;
 mod subjects;
+#[path = "../compat/v1/motion.rs"]
 pub(super) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,7 +45,7 @@ pub(super) struct Motions {
     contents: BTreeMap<Digest, Motion>,
     #[serde(with = "curlew_messages::codec::since_v3")]
     book: ApprovalBook<Motion>,
-    /// The roster that `book` was last compared with, or `None` before the revised rules.
+    /// The roster that `book` was last compared with, or `None` before protocol version 3.
     #[serde(with = "curlew_messages::codec::since_v3")]
     roster_version: Option<u32>,
     /// For each firm, the block up to which its commands have reported every refresh.

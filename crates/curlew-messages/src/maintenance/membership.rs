@@ -46,7 +46,7 @@ impl AuditorChange {
         changes
     }
 
-    /// Whether this loss of `firm` may repeat one from before the revised rules, of which the ledger
+    /// Whether this loss of `firm` may repeat one from before protocol version 3, of which the ledger
     /// has no record: it has no new joiner, and all of its leavers joined after that loss.
     pub fn may_repeat_unrecorded_loss(&self, network: &Network, firm: FirmId) -> bool {
         let changes = network.roster_changes();

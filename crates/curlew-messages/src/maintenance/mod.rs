@@ -224,7 +224,7 @@ pub struct Status {
 }
 
 /// A part of the policy whose recent commands the ledger no longer recognizes, since they precede the
-/// revised rules or, for the limits, the removal of a member.
+/// rules of protocol version 3 or, for the limits, the removal of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnrecordedPart {
     /// The part.

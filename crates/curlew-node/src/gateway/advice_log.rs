@@ -10,7 +10,6 @@
 //! stores keyed tags.
 
 mod counter;
-pub(super) mod version_1;
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -35,6 +34,8 @@ use curlew_messages::shards::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::error;
+
+use super::compat::advice_file;
 
 /// One row, the [`Coverage`].
 const COVERAGE_TABLE: u8 = 0;
@@ -183,7 +184,7 @@ impl AdviceLog {
             error!(?path, "no copy of this part of the advice log is usable");
             LabeledDisk.rename_file(&path, &path.with_extension("lost"))?;
         }
-        log.has_imported_version_1 = version_1::read_positions(data_directory, |position| {
+        log.has_imported_version_1 = advice_file::read_positions(data_directory, |position| {
             log.import_advice(AcceptedAdvice { position, idempotency_key: None })
         })?;
         Ok(log)
@@ -265,7 +266,7 @@ impl AdviceLog {
         self.store.write(compared.chain(rows).chain(is_lossless.then_some(lossless_row)));
         self.store.flush()?;
         self.write_count.store(1, Ordering::SeqCst);
-        version_1::remove_files(&self.data_directory, self.has_imported_version_1)?;
+        advice_file::remove_files(&self.data_directory, self.has_imported_version_1)?;
         if first_complete_position > 1 {
             error!(
                 "the log of accepted advices is incomplete; advices below position \
@@ -363,7 +364,7 @@ impl AdviceLog {
             }
         }
         let Some(&nonce) = version_1_nonces.last() else { return Ok(true) };
-        Ok(self.has_imported_version_1 && version_1::has_session(&self.data_directory, nonce)?)
+        Ok(self.has_imported_version_1 && advice_file::has_session(&self.data_directory, nonce)?)
     }
 
     /// Returns the number of the session's durable writes that added a mark, plus one.

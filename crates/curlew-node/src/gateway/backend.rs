@@ -35,7 +35,8 @@ use curlew_rules::{
 };
 use tokio::sync::watch;
 
-use super::commitment_copy::CommitmentCopy;
+use super::compat::commitment_copy::CommitmentCopy;
+use super::compat::former_payments;
 use super::driver::{Driver, DriverHandle};
 use super::holders::{count_holders, wait_until_closed};
 use super::overview::OverviewCaches;
@@ -204,9 +205,8 @@ impl GatewayBackend for Backend {
         payments: Vec<NewPayment>,
         as_of: Option<u64>,
     ) -> Result<Submission, BackendError> {
-        let conflicts = super::former_payments::find_address_conflicts(self, &payments).await?;
-        let possible_resends =
-            super::former_payments::find_possible_resends(self, &payments).await?;
+        let conflicts = former_payments::find_address_conflicts(self, &payments).await?;
+        let possible_resends = former_payments::find_possible_resends(self, &payments).await?;
         let tag_payment = |new: NewPayment| TaggedPayment {
             as_of: as_of.unwrap_or(0),
             is_repetition_only: new.error.is_some(),
@@ -235,7 +235,7 @@ impl GatewayBackend for Backend {
         let mut submission = self.execute_payments(payments).await?;
         submission
             .insert_refusals(conflicts.into_iter().map(|it| (it, RefusalReason::PaymentConflict)));
-        Ok(super::former_payments::mark_results(self, submission, possible_resends))
+        Ok(former_payments::mark_results(self, submission, possible_resends))
     }
 
     async fn check_recency(&self, query: RecencyQuery) -> Result<(), BackendError> {

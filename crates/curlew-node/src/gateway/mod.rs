@@ -9,9 +9,8 @@ mod backend;
 mod backfill;
 mod background_cache;
 mod certificates;
-mod commitment_copy;
+mod compat;
 mod driver;
-mod former_payments;
 mod history;
 mod holder_metrics;
 pub(crate) mod holders;
@@ -183,7 +182,7 @@ async fn serve_gateway(
         index,
     };
     let commitments_path = config.node.data_directory.join("commitments");
-    tokio::spawn(commitment_copy::maintain_copy(backend.clone(), commitments_path));
+    tokio::spawn(compat::commitment_copy::maintain_copy(backend.clone(), commitments_path));
     tokio::spawn(backfill::run_backfill(backend.clone()));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
     tokio::spawn(holder_metrics.refresh_counts(backend.clone()));

@@ -16,7 +16,8 @@ use curlew_rules::MemberId;
 use tokio::sync::Notify;
 use tracing::warn;
 
-use super::advice_log::{AcceptedAdvice, AdviceLog, StoredCounters, version_1};
+use super::advice_log::{AcceptedAdvice, AdviceLog, StoredCounters};
+use super::compat::advice_file;
 use super::index_store::IndexStore;
 use super::keys::open_member_keys;
 use crate::config::GatewayConfig;
@@ -95,7 +96,8 @@ fn run_session(
 ) -> anyhow::Result<()> {
     let rotation_count = count_rotations(&identity.network, member, identity.keystore.public_key());
     let origin = derive_origin("gateway/index", identity);
-    version_1::save_checkpoint(&config.node.data_directory).context("cannot upgrade the index")?;
+    advice_file::save_checkpoint(&config.node.data_directory)
+        .context("cannot upgrade the index")?;
     let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin, member);
     let index_store = Arc::new(index_store.context("cannot open the index")?);
     let advices = Arc::new(open_advice_log(config, identity, member)?);

@@ -107,7 +107,7 @@ fn upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_futu
     assert_eq!(refusals, [Some(RefusalReason::DayClosed), None]);
 }
 
-/// Starts the revised rules on the attested date [`DATE`].
+/// Starts protocol version 3 on the attested date [`DATE`].
 fn upgrade_network(harness: &mut Harness) {
     harness.simulation.activate_latest_version();
     attest_date(harness, 0);

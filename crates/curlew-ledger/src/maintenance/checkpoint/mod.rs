@@ -8,6 +8,7 @@ mod exclusion;
 mod fixed_totals;
 mod inputs;
 mod recovery;
+#[path = "../../compat/v1/checkpoint/mod.rs"]
 pub(crate) mod version_1;
 mod windows;
 

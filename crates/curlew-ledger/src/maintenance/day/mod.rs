@@ -11,6 +11,7 @@ mod phases;
 mod planning;
 #[cfg(test)]
 mod tests;
+#[path = "../../compat/v1/day.rs"]
 pub(super) mod version_1;
 mod write_offs;
 
@@ -71,15 +72,15 @@ pub(crate) struct Days {
     members: MemberChanges,
     /// Whether the state comes from a version 1 snapshot, and the blocks since can all be that release's.
     pub(super) is_replaying_version_1: bool,
-    /// Whether a close waits for every earlier date, as it does under the revised rules.
+    /// Whether a close waits for every earlier date, as it does under protocol version 3 or later.
     #[serde(with = "curlew_messages::codec::since_v3")]
     has_total_close_order: bool,
     /// By date with payments in a stored checkpoint, the policy version under which all of those have
-    /// verdicts, or 0. Only the revised rules record it.
+    /// verdicts, or 0. It is recorded from protocol version 3 on.
     #[serde(with = "curlew_messages::codec::since_v3")]
     reported_versions: BTreeMap<SettlementDate, u64>,
     /// The future dates whose close an earlier release requested ahead of that of a current date, or `None`
-    /// until the revised rules have an attested time. Such a close cuts off no other date.
+    /// until the ledger has protocol version 3 and an attested time. Such a close cuts off no other date.
     #[serde(with = "curlew_messages::codec::since_v3")]
     premature_closes: Option<BTreeSet<SettlementDate>>,
 }

@@ -18,7 +18,7 @@ pub(super) struct WrittenOffGroups {
     pub(super) payments: BTreeSet<Group>,
     /// The highest revision of a statement with a written-off part.
     revisions: BTreeMap<Group, u16>,
-    /// The entries of `revisions` that an event has announced. Only the revised rules announce any.
+    /// The entries of `revisions` that an event has announced. Versions before 3 announce none.
     #[serde(with = "curlew_messages::codec::since_v3")]
     announced_revisions: BTreeMap<Group, u16>,
 }
@@ -41,7 +41,7 @@ impl WrittenOffGroups {
     }
 
     /// Announces up to [`MAX_WRITE_OFF_COUNT`] new entries of `revisions` to the gateways, including those
-    /// from before the revised rules.
+    /// from before protocol version 3.
     pub(super) fn announce_revisions(&mut self, context: &mut Context<'_>) {
         let statements: Vec<_> = (self.revisions.iter())
             .filter(|&(group, revision)| self.announced_revisions.get(group) != Some(revision))

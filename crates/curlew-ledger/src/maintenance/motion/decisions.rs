@@ -1,4 +1,4 @@
-//! Counts the approvals of motions under the revised rules, and applies those that have a quorum.
+//! Counts the approvals of motions under protocol version 3 or later, and applies those that have a quorum.
 
 use std::borrow::Cow;
 

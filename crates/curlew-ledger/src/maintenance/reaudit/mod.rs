@@ -6,6 +6,7 @@ mod baselines;
 mod conflicts;
 mod request;
 mod summary;
+#[path = "../../compat/v1/reaudit.rs"]
 pub(super) mod version_1;
 
 use std::collections::BTreeMap;

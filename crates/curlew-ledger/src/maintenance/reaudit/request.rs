@@ -3,6 +3,7 @@
 mod expiry;
 mod scheduling;
 pub(super) mod stranded;
+#[path = "../../compat/v1/reaudit_request.rs"]
 pub(super) mod version_1;
 
 use std::collections::{BTreeMap, VecDeque};

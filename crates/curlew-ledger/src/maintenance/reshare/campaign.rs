@@ -1,5 +1,6 @@
 //! A request to move rows, divided into range tasks of bounded size.
 
+#[path = "../../compat/v1/campaign.rs"]
 pub(super) mod version_1;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -7,6 +7,7 @@
 
 mod attempt;
 mod campaign;
+#[path = "../../compat/v3/reshare/mod.rs"]
 mod compat;
 mod deferral;
 mod disputes;
@@ -16,6 +17,7 @@ mod scheduling;
 mod seats;
 mod suspects;
 mod task;
+#[path = "../../compat/v1/reshare/mod.rs"]
 pub(super) mod version_1;
 mod window;
 

@@ -78,7 +78,7 @@ pub(super) struct Planner {
     ambiguous: Vec<AuditorId>,
     repair_mode: RepairMode,
     max_row_count: usize,
-    /// Whether the job is part of a drain, under the revised rules.
+    /// Whether the job is part of a drain, under protocol version 3 or later.
     #[serde(with = "curlew_messages::codec::since_v3")]
     is_drain: bool,
     #[serde(with = "curlew_messages::codec::since_v3")]

@@ -59,7 +59,7 @@ pub(super) struct Census {
     remaining: Range<u64>,
     has_counted_totals: bool,
     pub(super) blockage: Blockage,
-    /// The counted transactions without a verdict. Before the revised rules, only those that wait for
+    /// The counted transactions without a verdict. Before protocol version 3, only those that wait for
     /// no absent holder.
     pub(super) attended: BTreeSet<u64>,
     /// Whether `remaining` covers the transactions without a verdict.
@@ -256,7 +256,7 @@ impl Census {
         );
     }
 
-    /// The classification before the revised rules, which infers a loss from the missing verdict.
+    /// The classification before protocol version 3, which infers a loss from the missing verdict.
     fn classify_undecided(
         &mut self,
         context: &Context<'_>,

@@ -52,10 +52,10 @@ pub struct CampaignStatus {
     pub start_time_ms: u64,
     /// The ledger time of the end.
     pub end_time_ms: Option<u64>,
-    /// The rows of totals in `moved_count`, from the revised rules on.
+    /// The rows of totals in `moved_count`, from protocol version 3 on.
     #[serde(with = "crate::codec::since_v3")]
     pub moved_totals_count: u64,
-    /// The rows of totals in `stranded_count`, from the revised rules on.
+    /// The rows of totals in `stranded_count`, from protocol version 3 on.
     #[serde(with = "crate::codec::since_v3")]
     pub stranded_totals_count: u64,
 }

@@ -47,7 +47,7 @@ impl Fixture {
 
     fn open_log(&self) -> io::Result<AdviceLog> {
         let first_key = Arc::new(SoftwareKeystore::from_seed(&self.key_seed.into()));
-        version_1::save_checkpoint(self.directory.path())?;
+        advice_file::save_checkpoint(self.directory.path())?;
         AdviceLog::open(self.directory.path(), None, Digest([0; 32]), self.replicas, first_key)
     }
 
@@ -118,7 +118,7 @@ impl Fixture {
         fs::create_dir_all(index.join("keyspaces/1/tables")).unwrap();
         fs::write(index.join("0.jnl"), [&b"checkpoint"[..], &[7; 16], &[0]].concat()).unwrap();
         let path = self.directory.path().join("advices");
-        fs::write(&path, [version_1::HEADER, &[0, 2]].concat()).unwrap();
+        fs::write(&path, [advice_file::HEADER, &[0, 2]].concat()).unwrap();
         path
     }
 }

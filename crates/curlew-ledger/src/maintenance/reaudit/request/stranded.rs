@@ -53,7 +53,7 @@ pub(in crate::maintenance::reaudit) struct StrandedPayments {
     due_count: usize,
     /// Whether shares have returned since the latest retries became due.
     pub(in crate::maintenance::reaudit) has_returned_shares: bool,
-    /// Whether the re-audit began under the revised rules, or its recount has started. The earlier rules kept
+    /// Whether the re-audit began under protocol version 3 or later, or its recount has started. The earlier rules kept
     /// only an estimate of the number of stranded payments.
     has_positions: bool,
     /// During the recount, the height at which it started.

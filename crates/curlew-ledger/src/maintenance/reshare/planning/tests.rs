@@ -18,7 +18,7 @@ const RANGE: Range<u64> = 1..MAX_PIECE_LENGTH + 1;
 const RECEIVER: AuditorId = AuditorId(0);
 const FIRM_COUNT: usize = 10;
 
-/// Returns a network under the revised rules. Its first [`FIRM_COUNT`] auditors are of distinct firms.
+/// Returns a network under protocol version 3 or later. Its first [`FIRM_COUNT`] auditors are of distinct firms.
 fn create_network(firm_size: usize) -> Network {
     let text = include_str!("../../../../../../fixtures/0.1.0/genesis.json");
     let mut genesis: Genesis = serde_json::from_str(text).unwrap();

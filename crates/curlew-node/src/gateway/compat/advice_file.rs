@@ -13,7 +13,7 @@ use tracing::error;
 
 const FILE_NAME: &str = "advices";
 /// The file is this header and then one bit for each position.
-pub(super) const HEADER: &[u8] = b"curlew-advice-1\n";
+pub(in crate::gateway) const HEADER: &[u8] = b"curlew-advice-1\n";
 /// Has the index's journals and the tables of its checkpoint, until the log is verified.
 const CHECKPOINT_DIRECTORY: &str = "advices-checkpoint";
 
@@ -35,7 +35,7 @@ pub(in crate::gateway) fn save_checkpoint(data_directory: &Path) -> io::Result<(
 }
 
 /// Whether the saved checkpoint is of a time after the opening of the session with `nonce`.
-pub(super) fn has_session(data_directory: &Path, Tag(nonce): Tag) -> io::Result<bool> {
+pub(in crate::gateway) fn has_session(data_directory: &Path, Tag(nonce): Tag) -> io::Result<bool> {
     let directory = data_directory.join(CHECKPOINT_DIRECTORY);
     if directory.try_exists()? {
         for entry in fs::read_dir(directory)? {
@@ -48,7 +48,7 @@ pub(super) fn has_session(data_directory: &Path, Tag(nonce): Tag) -> io::Result<
 }
 
 /// Passes each accepted position to `import`. Returns whether there is a file with an intact header.
-pub(super) fn read_positions(
+pub(in crate::gateway) fn read_positions(
     data_directory: &Path,
     import: impl Fn(u64) -> io::Result<()>,
 ) -> io::Result<bool> {
@@ -72,7 +72,7 @@ pub(super) fn read_positions(
 }
 
 /// Deletes the saved checkpoint, and the file if it `is_imported`.
-pub(super) fn remove_files(data_directory: &Path, is_imported: bool) -> io::Result<()> {
+pub(in crate::gateway) fn remove_files(data_directory: &Path, is_imported: bool) -> io::Result<()> {
     let directory = data_directory.join(CHECKPOINT_DIRECTORY);
     if directory.try_exists()? {
         remove_tree(&directory)?;

@@ -17,7 +17,7 @@ use curlew_rules::{Outcome, Payment, Policy, derive_party_keys, is_uetr_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
-use super::backend::{Backend, create_unavailable_error, run_blocking};
+use crate::gateway::backend::{Backend, create_unavailable_error, run_blocking};
 
 /// The most batches whose commitments one request fetches at once.
 const FETCH_CONCURRENCY: usize = 8;
@@ -41,7 +41,7 @@ type BatchRepetitions = (BatchRecord, Vec<Repetition>);
 
 /// Returns the indices of the `payments` that an earlier release may have accepted under the id of another
 /// message: they have a UETR, and the member has earlier payments of their date and currency.
-pub(super) async fn find_possible_resends(
+pub(in crate::gateway) async fn find_possible_resends(
     backend: &Backend,
     payments: &[NewPayment],
 ) -> Result<Vec<usize>, BackendError> {
@@ -70,7 +70,7 @@ pub(super) async fn find_possible_resends(
 }
 
 /// Marks the `possible_resends` of `submission`, and its repetitions of payments of releases up to 0.2.0.
-pub(super) fn mark_results(
+pub(in crate::gateway) fn mark_results(
     backend: &Backend,
     mut submission: Submission,
     possible_resends: Vec<usize>,
@@ -86,7 +86,7 @@ pub(super) fn mark_results(
 }
 
 /// Returns the indices of the `payments` that have other address lines than the transaction with their id.
-pub(super) async fn find_address_conflicts(
+pub(in crate::gateway) async fn find_address_conflicts(
     backend: &Backend,
     payments: &[NewPayment],
 ) -> Result<BTreeSet<usize>, BackendError> {

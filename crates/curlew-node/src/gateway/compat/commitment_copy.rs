@@ -26,8 +26,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
-use super::advices::ADVICE_TIMEOUT;
-use super::backend::{Backend, create_unavailable_error, run_blocking};
+use crate::gateway::advices::ADVICE_TIMEOUT;
+use crate::gateway::backend::{Backend, create_unavailable_error, run_blocking};
 
 /// The start of the first slot, before the end position. The digit is the format version.
 const HEADER: &[u8; 24] = b"curlew-commitments-1\n\0\0\0";
@@ -124,7 +124,7 @@ impl CommitmentFile {
 }
 
 #[derive(Default)]
-pub(super) struct CommitmentCopy {
+pub(in crate::gateway) struct CommitmentCopy {
     /// Changes when the file is opened and when it grows.
     file: watch::Sender<Option<Arc<CommitmentFile>>>,
     requests: Notify,
@@ -132,7 +132,7 @@ pub(super) struct CommitmentCopy {
 
 impl CommitmentCopy {
     /// Returns the transaction at `position` with its verdict.
-    pub(super) async fn read_transaction(
+    pub(in crate::gateway) async fn read_transaction(
         &self,
         position: u64,
     ) -> Result<(AdvisedTransaction, Outcome), BackendError> {
@@ -163,7 +163,7 @@ impl CommitmentCopy {
 }
 
 /// Opens the file at `path` once the gateway is ready, and completes it after each request.
-pub(super) async fn maintain_copy(backend: Backend, path: PathBuf) -> Option<()> {
+pub(in crate::gateway) async fn maintain_copy(backend: Backend, path: PathBuf) -> Option<()> {
     backend.driver.readiness.clone().wait_for(Result::is_ok).await.ok()?;
     let end_position = backend.driver.call(|driver| Ok(driver.gateway.next_position())).await?;
     loop {

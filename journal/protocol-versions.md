@@ -1,0 +1,47 @@
+# Protocol versions
+
+## Problem
+
+Release 0.3.0 told its rules from those of 0.2.0 by one boolean with 94 calls, and its snapshots by another. A third set of rules
+had no place. The replay of real ledgers also pinned little: a review forced each of the ledger's 79 checks to `true`, and 60
+of those mutants passed the upgrade tests.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| where the version lives | a field of the ledger's state; the block header; the roster | The roster. The header's encoding is frozen, and followers and certificates already verify the roster's changes. It also gives each version's first position. |
+| the table | a struct literal for each version; one row for each rule | Rows, from a macro. Several developers added rules at once, and a row is one edit. |
+| the old checks | one flag; 79 flags; flags by subject | 19 flags by subject. The grouping is by reading, and nothing depends on it, since all start at version 3. |
+| fields by version | a copy of each struct for each version; an attribute | The attribute, with the thread-local version that the boolean already used. Copies cost 0.1.0's state 17 modules. |
+| a new field that the replay writes by mistake | review; reset it at the switch | The switch encodes and decodes the state in the previous format. A node that restored a snapshot and one that replayed then migrate equal states. |
+| new variants of entries | a gate at each use; decoding by version | Decoding by version. One faulty proposer can put the bytes of a future variant into the last blocks before an upgrade. A single receipt for it would then fail the replay at every node. |
+| `compat/` in the ledger | make the state's fields visible to the crate; `#[path]` | `#[path]`, so the fields stay private. |
+
+No timer came. One transient state came: the version that awaits its migration until the block's beacon.
+
+## Pins
+
+The tests `jobs` and `scenarios` of commit 05534e60 ran under a recorder, once with each set of rules. 2,743 of the recordings were
+candidates. A mutant inverts one call of the version check under one version; the candidates reach 158 of them.
+
+| archive | recordings | xz bytes | mutants that fail |
+| --- | --- | --- | --- |
+| whole recordings, chosen greedily | 160 | 5.9 MB | 130, in a sampled search |
+| their useful prefixes (kept) | 139 | 3.1 MB | 131 |
+
+Of the ledger's 76 reached checks, 61 fail when they are forced to `true` under version 2. The survivors are mostly limits that only
+results or jobs of megabytes reach; none was shown to be equivalent. These counts were taken on 05534e60's code.
+
+## What failed
+
+- The first fixture killed the gateways too. A copy of an advice log that was not closed is refused by design, so no advice could be tested.
+  The script now stops them with SIGTERM, after it has killed all other nodes.
+- Decoding by version made the reset at the switch reject the roster change that starts the version. It was on main for 7 minutes, because
+  only the new tests had been run.
+- The genesis version is part of the network id, so version 4 changed every simulated draw, and two tests that depend on their seeds flipped.
+
+## Left
+
+About 30 of the ledger's timeouts are still constants, where the function has no access to the network. The block header has no
+digest of the state, and links still need equal wire versions.
