@@ -109,7 +109,7 @@ impl Problem {
 }
 
 /// The outcome of one item of an array in a request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ItemOutcome<T> {
     /// What a request with only this item returns.

@@ -103,9 +103,32 @@ pub(crate) enum StatementChecks {
     Many(Vec<StatementCheck>),
 }
 
+/// Defines the schema of an [`ItemOutcome`]. utoipa would inline a type argument, and client generators
+/// reject such a copy inside a union.
+macro_rules! define_outcome_schema {
+    ($name:ident, $result:ident) => {
+        /// The outcome of one item of an array. It has exactly one of the two fields.
+        #[derive(ToSchema)]
+        #[expect(dead_code, reason = "only the schema is used")]
+        pub(crate) struct $name {
+            /// What a request with only this item returns.
+            #[schema(required = false)]
+            result: $result,
+            /// Its error, which affects no other item.
+            #[schema(required = false)]
+            problem: Problem,
+        }
+    };
+}
+
+define_outcome_schema!(PaymentLookupOutcome, PaymentLookup);
+define_outcome_schema!(AdviceOutcome, Advice);
+define_outcome_schema!(AdviceReceiptOutcome, AdviceReceipt);
+
 /// The outcomes in the order of the request.
-#[derive(serde::Serialize, ToSchema)]
-pub(crate) struct PaymentLookups(Vec<ItemOutcome<PaymentLookup>>);
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub(crate) struct PaymentLookups(Vec<PaymentLookupOutcome>);
 
 /// One advice, or an array of up to 4,096.
 #[derive(serde::Serialize, ToSchema)]
@@ -121,6 +144,7 @@ pub(crate) enum Advices {
 #[serde(untagged)]
 pub(crate) enum CreatedAdvices {
     One(Box<Advice>),
+    #[schema(value_type = Vec<AdviceOutcome>)]
     Many(Vec<ItemOutcome<Advice>>),
 }
 
@@ -129,6 +153,7 @@ pub(crate) enum CreatedAdvices {
 #[serde(untagged)]
 pub(crate) enum AdviceReceipts {
     One(AdviceReceipt),
+    #[schema(value_type = Vec<AdviceReceiptOutcome>)]
     Many(Vec<ItemOutcome<AdviceReceipt>>),
 }
 

@@ -185,3 +185,18 @@ async fn every_operation_rejects_an_unknown_query_parameter() {
         assert!(detail.contains("`version`"), "{method} {target}: {detail}");
     }
 }
+
+/// openapi-python-client drops every operation that uses another kind of union.
+#[tokio::test]
+async fn no_union_has_an_object_without_a_name() {
+    let checker = Checker::new(&Fixture::start().await).await;
+    let mut values = vec![&checker.description];
+    while let Some(value) = values.pop() {
+        for variant in value["oneOf"].as_array().into_iter().flatten() {
+            let schema = variant.get("items").unwrap_or(variant);
+            assert!(schema["properties"].is_null() && schema["allOf"].is_null(), "{value}");
+        }
+        values.extend(value.as_object().into_iter().flat_map(|object| object.values()));
+        values.extend(value.as_array().into_iter().flatten());
+    }
+}
