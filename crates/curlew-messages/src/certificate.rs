@@ -11,7 +11,7 @@ mod segment;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD, merkle};
-use curlew_rules::{MemberId, Outcome, PublicTerms, TransactionKind};
+use curlew_rules::{Currency, MemberId, Outcome, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use self::checks::{check_claims, check_version};
@@ -58,6 +58,12 @@ pub struct Claims {
     pub position: u64,
     /// The name of the submitting member.
     pub member: String,
+    /// The payment's settlement date. A certificate of release 0.3.0 or earlier has it only in its proof.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_date: Option<SettlementDate>,
+    /// The payment's currency, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<Currency>,
     /// The policy that the rules were evaluated under.
     pub policy_version: u64,
     /// Whether the shares encode one amount in range and one counterparty.
@@ -83,6 +89,15 @@ fn is_provisional_by_default() -> bool {
 }
 
 impl Claims {
+    /// Returns these claims without the terms that `stated` omits.
+    fn restrict_to(self, stated: &Self) -> Self {
+        Self {
+            settlement_date: stated.settlement_date.and(self.settlement_date),
+            currency: stated.currency.and(self.currency),
+            ..self
+        }
+    }
+
     /// Returns the verdicts as an outcome.
     pub fn get_outcome(&self) -> Outcome {
         match self.well_formed {
@@ -99,6 +114,7 @@ impl Claims {
 struct ProvenFacts {
     verdict: RowVerdict,
     member: MemberId,
+    terms: PublicTerms,
     committee: Committee,
     signers: Vec<AuditorId>,
     has_every_holder: bool,
@@ -115,6 +131,8 @@ impl ProvenFacts {
             network_id: network.id(),
             position,
             member: network.get_name(NodeId::Gateway(self.member)),
+            settlement_date: Some(self.terms.settlement_date),
+            currency: Some(self.terms.currency),
             policy_version,
             well_formed,
             counterparty_limit,
@@ -259,7 +277,7 @@ impl Certificate {
             if is_version_1 { 1 } else { TRANSACTION_CERTIFICATE_VERSION },
         )?;
         check_claims(&self.claims, genesis, |network| {
-            self.proof.derive_claims(network, self.claims.position)
+            Ok(self.proof.derive_claims(network, self.claims.position)?.restrict_to(&self.claims))
         })
     }
 }
@@ -304,6 +322,7 @@ impl Proof {
         let facts = ProvenFacts {
             verdict: RowVerdict { position, policy_version: policy.version, outcome },
             member: batch.member,
+            terms: self.inclusion.terms,
             committee,
             signers: self.votes.iter().map(|signed| signed.auditor).collect(),
             has_every_holder,

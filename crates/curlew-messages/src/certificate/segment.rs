@@ -4,7 +4,7 @@
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD, merkle};
-use curlew_rules::{MemberId, PublicTerms, TransactionKind};
+use curlew_rules::{MemberId, ObjectsOnly, PublicTerms, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use super::checks::{check_claims, check_version, verify_roster};
@@ -116,6 +116,7 @@ impl SegmentProof {
         let facts = ProvenFacts {
             verdict,
             member: batch.member,
+            terms: self.terms,
             committee,
             signers: self.signatures.iter().map(HolderSignature::auditor).collect(),
             has_every_holder: batch.result.has_every_holder(index),
@@ -146,8 +147,8 @@ impl<'de> Deserialize<'de> for TransactionCertificate {
     fn deserialize<D: serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
         let document = serde_json::Value::deserialize(source)?;
         match document["version"] == SEGMENT_CERTIFICATE_VERSION {
-            true => serde_json::from_value(document).map(Self::FromSegment),
-            false => serde_json::from_value(document).map(Self::FromBlocks),
+            true => Deserialize::deserialize(ObjectsOnly(document)).map(Self::FromSegment),
+            false => Deserialize::deserialize(ObjectsOnly(document)).map(Self::FromBlocks),
         }
         .map_err(serde::de::Error::custom)
     }
@@ -161,7 +162,9 @@ impl TransactionCertificate {
             Self::FromSegment(certificate) => {
                 let Certificate { version, claims, proof } = &**certificate;
                 check_version(*version, SEGMENT_CERTIFICATE_VERSION)?;
-                check_claims(claims, genesis, |it| proof.derive_claims(it, claims.position))
+                check_claims(claims, genesis, |network| {
+                    Ok(proof.derive_claims(network, claims.position)?.restrict_to(claims))
+                })
             }
         }
     }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::json::ObjectsOnly;
 use curlew_api::{AdviceVerificationQuery, LatestReaudits, ListedTransaction, PaymentState};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{Digest, merkle};
@@ -23,7 +22,6 @@ use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{MemberId, Outcome, Payment};
-use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
@@ -288,7 +286,7 @@ fn verify_certificate(
     document: serde_json::Value,
 ) -> Result<TransactionCertificate, String> {
     // The parser's message could repeat a value of the request.
-    let certificate = TransactionCertificate::deserialize(ObjectsOnly(document))
+    let certificate: TransactionCertificate = serde_json::from_value(document)
         .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
     // Retired ledger keys of the genesis can attest another beacon key.
     if certificate.beacon_key().key != beacon_key.key {

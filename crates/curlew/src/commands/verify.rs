@@ -2,17 +2,20 @@
 
 mod document;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use curlew_crypto::Digest;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_messages::Genesis;
-use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::certificate::{Claims, TransactionCertificate};
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_node::config::load_genesis;
+use curlew_rules::ObjectsOnly;
 use futures::TryStreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,6 +48,10 @@ const COLUMNS: [&str; 20] = [
     "written_off",
     "earlier_key_encoding",
 ];
+
+/// The claims that identify a verdict. Two certificates of one verdict can have different signers.
+const SUBJECT_CLAIMS: [&str; 7] =
+    ["position", "rule", "policy_version", "checkpoint", "member", "currency", "settlement_date"];
 
 #[derive(Args)]
 pub struct VerifyArguments {
@@ -82,8 +89,17 @@ pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::
     };
     let (mut chunks, mut rows) = (pin!(chunks), RowWriter::open_stdout(format, &COLUMNS)?);
     let (mut count, mut invalid_count) = (0u64, 0);
+    let mut first_indices = HashMap::new();
     while let Some(documents) = chunks.try_next().await? {
         for result in map_in_parallel(documents, 1, verify) {
+            // A repetition would make the rows count a verdict twice.
+            let result = result.and_then(|claims| {
+                let subject = json!(SUBJECT_CLAIMS.map(|name| &claims[name])).to_string();
+                let key = Digest::compute("verify/subject", subject);
+                let first_index = *first_indices.entry(key).or_insert(count);
+                ensure!(first_index == count, "it repeats the certificate at index {first_index}");
+                Ok(claims)
+            });
             let is_valid = result.is_ok();
             let mut row = result.unwrap_or_else(|error| json!({"error": format!("{error:#}")}));
             (row["index"], row["valid"]) = (count.into(), is_valid.into());
@@ -121,9 +137,11 @@ fn verify_certificate(
         super::certificate::describe_provisional(claims)
     );
     super::certificate::warn_if_provisional(claims);
-    Ok(json!(claims))
+    let (_, terms, _) = certificate.get_commitment();
+    let (settlement_date, currency) = (Some(terms.settlement_date), Some(terms.currency));
+    Ok(json!(Claims { settlement_date, currency, ..claims.clone() }))
 }
 
 fn parse_certificate<T: DeserializeOwned>(document: Value) -> anyhow::Result<T> {
-    serde_json::from_value(document).context("cannot read certificate")
+    T::deserialize(ObjectsOnly(document)).context("cannot read certificate")
 }

@@ -78,6 +78,24 @@ fn certificate_verifies_offline_and_every_alteration_is_rejected() {
     let (_, closed_pipe) = std::io::pipe().unwrap();
     Execution::from_command(cluster.build_command(arguments).stdout(closed_pipe)).expect_error(&[]);
 
+    // Release 0.3.0 has the date and the currency only in the proof.
+    let mut earlier = certificate.clone();
+    for (name, expected, other) in
+        [("settlement_date", "2027-01-08", "2027-01-09"), ("currency", "EUR", "USD")]
+    {
+        assert_eq!(earlier["claims"][name], expected);
+        earlier["claims"][name] = json!(other);
+        run_verify(&cluster, &earlier).expect_error(&["claims"]);
+        earlier["claims"].as_object_mut().unwrap().remove(name);
+        assert_eq!(run_verify(&cluster, &json!([earlier])).expect_rows()[0][name], expected);
+    }
+    let output = run_verify(&cluster, &json!([certificate, earlier])).expect_error(&["1 of 2"]);
+    assert!(output.contains("repeats the certificate at index 0"), "{output}");
+    let mut positional = certificate.clone();
+    let beacon_key = &mut positional["proof"]["beacon_key"];
+    *beacon_key = beacon_key.as_object().unwrap().values().cloned().collect();
+    run_verify(&cluster, &positional).expect_error(&["expected an object"]);
+
     for document in [&certificate, &ledger_copy.expect_json()] {
         let claims = run_verify(&cluster, document).expect_json();
         assert_eq!(RULES.map(|rule| &claims[rule]), ["pass", "fail", "pass"]);
