@@ -157,6 +157,12 @@ pub(crate) enum AdviceReceipts {
     Many(Vec<ItemOutcome<AdviceReceipt>>),
 }
 
+/// A policy in binary. Without a schema, a generated client discards the body.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub(crate) struct EncodedPolicy(Vec<u8>);
+
 /// Get this description
 #[utoipa::path(get, path = "/openapi.json", tag = "monitoring", security(()),
     responses((status = 200, description = "The OpenAPI description", body = Object)))]

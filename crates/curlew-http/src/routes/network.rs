@@ -11,6 +11,7 @@ use curlew_api::{
 
 use super::{GatewayState, QueryResult};
 use crate::error::ApiError;
+use crate::openapi::EncodedPolicy;
 use crate::recency::View;
 use crate::{BackendError, GatewayBackend, RecencyQuery};
 
@@ -28,7 +29,7 @@ pub(crate) async fn get_policy_summary<B: GatewayBackend>(
 /// Download the policy in force
 #[utoipa::path(get, path = "/v1/policy/encoded", tag = "network", responses((
     status = 200, description = "The binary encoding that `curlew_rules::Policy::decode` reads",
-    content_type = "application/octet-stream",
+    content_type = "application/octet-stream", body = EncodedPolicy,
     headers(("curlew-policy-version" = u64, description = "The version of the policy")),
 )))]
 pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
