@@ -1,7 +1,7 @@
 //! Submission with automatic retries.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_api::{
     MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate, Problem,
@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http::Response;
 use hyper::body::Incoming;
-use tokio::time::{sleep, timeout as run_with_timeout};
+use tokio::time::sleep;
 
 use crate::failover::Routing;
 use crate::lines::LineReader;
@@ -43,6 +43,19 @@ impl Client {
         wait: Wait,
         timeout: Duration,
     ) -> BoxStream<'static, Result<Vec<PaymentUpdate>, ClientError>> {
+        let start = Instant::now();
+        self.stream_submission_since(payments, wait, timeout, move || start)
+    }
+
+    /// Like [`Self::stream_submission`], but `timeout` runs from the result of `get_start`, which may advance.
+    /// A gateway on a slow link queues payments, so a caller can restart it whenever earlier ones progress.
+    pub fn stream_submission_since(
+        &self,
+        payments: impl Into<Arc<[PaymentRecord]>>,
+        wait: Wait,
+        timeout: Duration,
+        get_start: impl Fn() -> Instant + Send + Sync + 'static,
+    ) -> BoxStream<'static, Result<Vec<PaymentUpdate>, ClientError>> {
         let payments = payments.into();
         let submission = Submission {
             transport: self.transport.clone(),
@@ -55,12 +68,20 @@ impl Client {
             backoff: Backoff::default(),
             last_error: None,
         };
-        let start = std::time::Instant::now();
-        stream::try_unfold(submission, move |mut submission| async move {
-            let remaining = timeout.saturating_sub(start.elapsed());
-            match run_with_timeout(remaining, submission.read_changes()).await {
-                Ok(changes) => Ok(changes?.map(|changes| (changes, submission))),
-                Err(_) => {
+        stream::try_unfold((submission, get_start), move |(mut submission, get_start)| async move {
+            let expiry = async {
+                while let Some(remaining) = timeout.checked_sub(get_start().elapsed()) {
+                    sleep(remaining).await;
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                changes = submission.read_changes() => Some(changes),
+                () = expiry => None,
+            };
+            match result {
+                Some(changes) => Ok(changes?.map(|changes| (changes, (submission, get_start)))),
+                None => {
                     let last_error = submission.last_error.map(Box::new);
                     Err(ClientError::Timeout { timeout, last_error })
                 }

@@ -291,6 +291,21 @@ async fn submission_times_out_while_payment_is_pending() {
     assert!(matches!(result, Err(ClientError::Timeout { last_error: None, .. })), "{result:?}");
 }
 
+#[tokio::test]
+async fn timeout_runs_from_a_start_that_advances() {
+    let (fixture, timeout) = (Fixture::start().await, Duration::from_millis(50));
+    let last_progress = Instant::now() + 6 * timeout;
+    let get_start = move || Instant::now().min(last_progress);
+    let mut changes = fixture.client.stream_submission_since(
+        build_payments(1),
+        Wait::Accepted,
+        timeout,
+        get_start,
+    );
+    assert!(matches!(changes.try_next().await, Err(ClientError::Timeout { .. })));
+    assert!(Instant::now() >= last_progress + timeout);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn thousands_of_submissions_share_one_connection() {
     const COUNT: usize = 5000;

@@ -56,7 +56,7 @@ pub struct SubmitArguments {
     /// reveal their receivers
     #[arg(long)]
     allow_larger_size_class: bool,
-    /// The longest wait for each payment
+    /// The longest wait while none of a member's payments progresses
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
 }

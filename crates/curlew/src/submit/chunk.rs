@@ -10,7 +10,7 @@ use curlew_client::{Client, ClientError};
 use curlew_rules::{MemberId, PaymentRecord};
 use futures::TryStreamExt;
 use futures::future::join_all;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::bulk::RequestSplitter;
 use crate::gateways::Gateways;
@@ -56,6 +56,8 @@ pub struct ChunkSender {
     gateways: Arc<Gateways>,
     /// Indexed by member.
     permits: Vec<Semaphore>,
+    /// By member, when its gateway last reported an accepted payment. A payment that waits behind others is not late.
+    progress_times: Vec<watch::Sender<Instant>>,
     wait: Wait,
     timeout: Duration,
 }
@@ -70,11 +72,12 @@ struct Request {
 }
 
 impl ChunkSender {
-    /// Creates a sender whose requests wait for `wait`, for at most `timeout`.
+    /// Creates a sender whose requests wait for `wait`, until a member's payments make no progress for `timeout`.
     pub fn new(gateways: Arc<Gateways>, wait: Wait, timeout: Duration) -> Self {
         let members = gateways.members().names().iter();
+        let progress_times = members.clone().map(|_| watch::Sender::new(Instant::now())).collect();
         let permits = members.map(|_| Semaphore::new(MAX_MEMBER_PAYMENT_COUNT)).collect();
-        Self { gateways, permits, wait, timeout }
+        Self { gateways, permits, progress_times, wait, timeout }
     }
 
     /// Submits `rows` and returns when all of their requests have ended.
@@ -122,20 +125,27 @@ impl ChunkSender {
         let permits = &self.permits[usize::from(member.0)];
         let _permit = permits.acquire_many(request.records.len() as u32).await?;
         let records = std::mem::take(&mut request.records).into();
-        let result = self.follow_states(client, records, &mut request.reports, start).await;
+        let result = self.follow_states(client, member, records, &mut request.reports, start).await;
         result.with_context(|| format!("gateway {}", client.get_member()))
     }
 
     async fn follow_states(
         &self,
         client: &Client,
+        member: MemberId,
         records: Arc<[PaymentRecord]>,
         reports: &mut [PaymentReport],
         start: Instant,
     ) -> Result<(), ClientError> {
-        let timeout = self.timeout.saturating_sub(start.elapsed());
-        let mut batches = client.stream_submission(records, self.wait, timeout);
+        let progress_time = &self.progress_times[usize::from(member.0)];
+        let latest_time = progress_time.subscribe();
+        let get_start = move || start.max(*latest_time.borrow());
+        let mut batches =
+            client.stream_submission_since(records, self.wait, self.timeout, get_start);
         while let Some(updates) = batches.try_next().await? {
+            if updates.iter().any(|update| update.state.get_position().is_some()) {
+                progress_time.send_replace(Instant::now());
+            }
             let latency = start.elapsed();
             for PaymentUpdate { index, state, problem, earlier_release } in updates {
                 let report = &mut reports[index];

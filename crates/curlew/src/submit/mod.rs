@@ -31,7 +31,7 @@ pub struct SubmitOptions {
     pub wait: Wait,
     /// Payments per second, or as fast as the network takes them.
     pub rate: Option<f64>,
-    /// The longest wait for each payment.
+    /// The longest wait while none of a member's payments progresses.
     pub timeout: Duration,
     /// Sets that field of every payment.
     pub allow_larger_size_class: bool,

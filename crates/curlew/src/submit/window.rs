@@ -1,7 +1,7 @@
 //! The number of payments that a submission keeps in flight.
 //!
-//! A fixed number would either leave a large network idle or queue so much on a small one that
-//! payments miss the acceptance timeout. The window grows while payments finish promptly and
+//! A fixed number would either leave a large network idle or queue payments for long on a
+//! small one. The window grows while payments finish promptly and
 //! shrinks while they queue.
 
 use std::time::Duration;
@@ -14,8 +14,10 @@ const CHUNK_COUNT: usize = 16;
 const MIN_CHUNK_SIZE: usize = 1024;
 const MAX_CHUNK_SIZE: usize = 8192;
 
-/// Well above the latency of an idle network, and well below the default acceptance timeout.
-const TARGET_LATENCY: Duration = Duration::from_millis(1000);
+/// The target latency is this many times the least one, so that a distant gateway has payments in its queue too.
+const TARGET_LATENCY_FACTOR: u32 = 3;
+const MIN_TARGET_LATENCY: Duration = Duration::from_secs(1);
+const MAX_TARGET_LATENCY: Duration = Duration::from_secs(3);
 
 /// A congestion window, in payments.
 #[derive(Debug)]
@@ -23,13 +25,14 @@ pub struct Window {
     min_size: usize,
     size: usize,
     in_flight_count: usize,
+    target_latency: Duration,
 }
 
 impl Window {
     /// Creates a window that always has room for one second of payments at `rate`.
     pub fn new(rate: Option<f64>) -> Self {
         let min_size = (rate.unwrap_or(0.0) as usize).clamp(MIN_SIZE, MAX_SIZE);
-        Self { min_size, size: min_size, in_flight_count: 0 }
+        Self { min_size, size: min_size, in_flight_count: 0, target_latency: MAX_TARGET_LATENCY }
     }
 
     /// Whether more payments may be sent.
@@ -50,7 +53,9 @@ impl Window {
     /// Records that `payment_count` payments finished after `latency`. Over one round trip, the
     /// window grows or shrinks by half.
     pub fn record_finish(&mut self, payment_count: usize, latency: Duration) {
-        if latency > TARGET_LATENCY {
+        self.target_latency =
+            (TARGET_LATENCY_FACTOR * latency).clamp(MIN_TARGET_LATENCY, self.target_latency);
+        if latency > self.target_latency {
             self.size = self.size.saturating_sub(payment_count / 2).max(self.min_size);
         } else if 2 * self.in_flight_count >= self.size {
             self.size = (self.size + payment_count / 2).min(MAX_SIZE);
@@ -64,13 +69,14 @@ mod tests {
     use super::*;
 
     /// Returns the window after 2,000 chunks through a queue that serves `capacity` a second.
-    fn simulate_queue(capacity: f64) -> usize {
+    fn simulate_queue(capacity: f64, min_latency_seconds: f64) -> usize {
         let mut window = Window::new(None);
         let mut latencies = std::collections::VecDeque::new();
         for _ in 0..2000 {
             while window.has_capacity() {
                 window.record_start(1000);
-                latencies.push_back((window.in_flight_count as f64 / capacity).max(0.2));
+                latencies
+                    .push_back((window.in_flight_count as f64 / capacity).max(min_latency_seconds));
             }
             window.record_finish(1000, Duration::from_secs_f64(latencies.pop_front().unwrap()));
         }
@@ -85,9 +91,14 @@ mod tests {
     }
 
     #[test]
+    fn window_fills_a_path_whose_latency_exceeds_a_second() {
+        assert!((4500..=15_750).contains(&simulate_queue(3000.0, 1.2)));
+    }
+
+    #[test]
     fn window_follows_the_capacity_within_its_bounds() {
-        assert_eq!(simulate_queue(500.0), MIN_SIZE);
-        assert!((10_000..=35_000).contains(&simulate_queue(20_000.0)));
-        assert_eq!(simulate_queue(1e6), MAX_SIZE);
+        assert_eq!(simulate_queue(500.0, 0.2), MIN_SIZE);
+        assert!((10_000..=35_000).contains(&simulate_queue(20_000.0, 0.2)));
+        assert_eq!(simulate_queue(1e6, 0.2), MAX_SIZE);
     }
 }
