@@ -189,7 +189,7 @@ impl RefusalReason {
             Self::PaymentLimit => "their member has too many payments in that currency and day",
             Self::UnknownCurrency => "their currency has no minor units in ISO 4217",
             Self::MemberNotEligible => {
-                "their member or counterparty has been removed, or joins after their date"
+                "their member has been removed, or their date is outside the membership of their member or counterparty"
             }
             Self::PaymentConflict => "their payment_id has other content",
             Self::InvalidPayment => "they are invalid",

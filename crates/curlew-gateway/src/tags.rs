@@ -7,11 +7,10 @@ use curlew_indexer::SessionId;
 use curlew_indexer::index::PaymentRow;
 use curlew_messages::entry::{Tag, hash_leaf};
 use curlew_messages::maintenance::day::Group;
-use curlew_messages::roster::Status;
 use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening, commit, find_opening};
-use curlew_rules::{Payment, SizeClass, TransactionKind};
+use curlew_rules::{Payment, SizeClass};
 
 use crate::keys::{MemberKeys, derive_group_key};
 
@@ -80,15 +79,6 @@ impl TaggedPayment {
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
         let [content_tag, base_content_tag] = derive_content_tags(&*keys.current, id_tag, &payment);
         Self { id_tag, content_tag, base_content_tag, payment, as_of: 0, is_repetition_only: false }
-    }
-
-    /// Whether it is a payment from or to a member that `network` has removed. The policy has that only
-    /// after the member's drain.
-    pub(crate) fn has_removed_member(&self, network: &Network) -> bool {
-        let Payment { kind, member, counterparty, .. } = self.payment;
-        let is_removed =
-            |id| network.get_member_record(id).is_some_and(|it| it.status != Status::Active);
-        kind == TransactionKind::Payment && (is_removed(member) || is_removed(counterparty))
     }
 
     /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt

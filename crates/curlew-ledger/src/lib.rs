@@ -61,7 +61,6 @@ use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_upload_entries};
 use self::holdings::ShareCounts;
 use self::member::MemberState;
-pub use self::membership::MEMBER_DRAIN_PERIOD_MS;
 use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
 use self::segments::Segments;

@@ -11,10 +11,6 @@ use crate::batch::OpenBatch;
 use crate::maintenance::MaintenanceEntries;
 use crate::{Ledger, State};
 
-/// The confirmed time for which a removed member drains. It covers a payment's 3 attempts at the default
-/// acceptance timeout.
-pub const MEMBER_DRAIN_PERIOD_MS: u64 = 15_000;
-
 impl Ledger {
     /// The network at the roster in force.
     pub fn network(&self) -> &Arc<Network> {

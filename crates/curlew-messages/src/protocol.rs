@@ -134,7 +134,9 @@ define_protocol_config! {
     // Members.
 
     /// A removed member drains before it stops being eligible.
-    drains_members: bool = false, V3 => true;
+    drains_members: bool = false, V3 => true, V4 => false;
+    /// A removed member receives payments up to a last date.
+    has_last_dates: bool = false, V4 => true;
 
     // Days and checkpoints.
 

@@ -153,6 +153,14 @@ pub enum RosterChange {
         /// The first position that is ordered under it.
         first_position: u64,
     },
+    /// Like [`Self::RemoveMember`], but the member still receives payments. Only the ledger makes this change.
+    DismissMember {
+        /// The member.
+        member: MemberId,
+        /// The latest settlement date of those payments.
+        #[serde(deserialize_with = "codec::since_v4::deserialize_variant")]
+        last_date: SettlementDate,
+    },
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -333,7 +341,10 @@ impl Roster {
                 self.add_member(member, *first_date)?
             }
             RosterChange::DrainMember(member) => self.drain_member(*member)?,
-            RosterChange::RemoveMember(member) => self.remove_member(*member)?,
+            RosterChange::RemoveMember(member) => self.remove_member(*member, None)?,
+            RosterChange::DismissMember { member, last_date } => {
+                self.remove_member(*member, Some(*last_date))?
+            }
             RosterChange::RetireMember(member) => {
                 self.get_member(*member, &[Status::Leaving])?.status = Status::Retired;
             }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use curlew_ledger::MEMBER_DRAIN_PERIOD_MS;
 use curlew_ledger_client::wait_for_response;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
@@ -281,33 +280,20 @@ impl<C: Cluster> Operators<C> {
         Ok(())
     }
 
-    /// Waits until the members that are draining now have ceased to be eligible.
-    pub async fn wait_for_member_drains(&mut self) -> anyhow::Result<()> {
-        let list_draining = |network: &Network| {
-            let records = network.member_records();
-            BTreeSet::from_iter(records.filter(|(_, it)| it.is_draining).map(|(id, _)| id))
-        };
-        let members = list_draining(self.network());
-        if members.is_empty() {
-            return Ok(());
-        }
-        let _spinner = progress::create_spinner("waiting for the payments to a removed member");
-        let timeout = self.timeout.saturating_add(Duration::from_millis(MEMBER_DRAIN_PERIOD_MS));
-        let ledger = &mut self.session.ledger;
-        let wait_for_roster = async {
-            while !list_draining(ledger.network()).is_disjoint(&members) {
-                ledger.poll().await;
-            }
-            // The policy follows in the next block.
+    /// Waits until the policy in force, if there is one, has the members of the roster. It follows a change
+    /// in the next block.
+    pub async fn wait_for_member_policy(&mut self) -> anyhow::Result<()> {
+        let (timeout, ledger) = (self.timeout, &mut self.session.ledger);
+        let wait_for_policy = async {
             while (ledger.policy()).is_some_and(|loaded| {
                 loaded.compiled.policy().eligibilities() != ledger.network().list_eligibilities()
             }) {
                 ledger.poll().await;
             }
         };
-        tokio::time::timeout(timeout, wait_for_roster).await.ok().with_context(|| {
+        tokio::time::timeout(timeout, wait_for_policy).await.ok().with_context(|| {
             format!(
-                "a member's removal has passed, but is incomplete after {timeout:?}: the ledger is \
+                "a change of members has passed, but no policy has it after {timeout:?}: the ledger is \
                  stalled or unreachable"
             )
         })?;

@@ -198,7 +198,7 @@ impl PolicyPlan {
     ) -> anyhow::Result<Self> {
         if update.has_part(PolicyPart::Limits) {
             // The limits keep a leaver's rows only if the policy in force has its removal.
-            operators.wait_for_member_drains().await?;
+            operators.wait_for_member_policy().await?;
         }
         // This request advances the session, so it precedes the read of the policy in force.
         let status = operators.get_status().await?;

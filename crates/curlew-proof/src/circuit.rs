@@ -109,7 +109,9 @@ impl<'a> Circuit<'a> {
         let limits = limits.iter().copied().map(split_limbs).collect();
         let is_statement = terms.kind != TransactionKind::Payment;
         let receiver_mask = (policy.policy().eligibilities().iter())
-            .map(|eligibility| (is_statement || eligibility.includes(terms.settlement_date)).into())
+            .map(|eligibility| {
+                (is_statement || eligibility.can_receive(terms.settlement_date)).into()
+            })
             .collect();
         Some(Self {
             challenges,

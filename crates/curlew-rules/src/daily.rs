@@ -67,7 +67,8 @@ impl DailyEvaluator {
         }
     }
 
-    /// Records that `date` had transactions when `member` was removed, so that it keeps its verdicts.
+    /// Records that `date` had transactions when `member` was removed without a last date, so that it keeps
+    /// its verdicts.
     pub fn add_leaver(&mut self, date: SettlementDate, member: MemberId) {
         self.days.entry(date).or_default().leavers.insert(member);
     }
@@ -119,7 +120,7 @@ impl Day {
         let currencies: BTreeSet<_> = self.totals.keys().map(|&(currency, ..)| currency).collect();
         let members =
             (0..=u8::MAX).map(MemberId).zip(policy.eligibilities()).filter_map(|(member, it)| {
-                let has_left = it.is_removed && !self.leavers.contains(&member);
+                let has_left = it.has_left_before(date) && !self.leavers.contains(&member);
                 (date >= it.first_date && !has_left).then_some(member)
             });
         (members.flat_map(|member| currencies.iter().map(move |&currency| (member, currency))))

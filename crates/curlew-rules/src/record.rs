@@ -112,7 +112,7 @@ pub enum PaymentFault {
     #[error("is not a member of the network")]
     UnknownMember,
     /// The member is outside its [`Eligibility`](crate::Eligibility).
-    #[error("has been removed from the network, or joins it after the settlement date")]
+    #[error("has been removed from the network, or the settlement date is outside its membership")]
     IneligibleMember,
     /// The debtor or creditor is not named.
     #[error("has no letter or digit, and the party has no name either")]

@@ -64,11 +64,35 @@ fn both_members_of_a_payment_must_be_eligible_on_its_date() {
 }
 
 #[test]
+fn leaver_sends_nothing_and_receives_and_has_verdicts_up_to_its_last_date() {
+    let ([_, policy], other) = (create_policies(), MemberId(0));
+    let mut eligibilities = policy.eligibilities().to_vec();
+    eligibilities[usize::from(LEAVER.0)].last_date = Some(SettlementDate(300));
+    let policy = policy.replace_members(&eligibilities).unwrap();
+    assert_eq!(Policy::decode(&policy.encode()).unwrap().eligibilities(), eligibilities);
+    for (date, is_receiver) in [(300, true), (301, false)] {
+        assert_eq!(policy.evaluate(&create_payment(LEAVER, other, date)), Ok(Outcome::IllFormed));
+        let outcome = policy.evaluate(&create_payment(other, LEAVER, date)).unwrap();
+        assert_eq!(outcome != Outcome::IllFormed, is_receiver);
+        let mut evaluator = DailyEvaluator::default();
+        evaluator.add_transaction(&create_payment(other, MemberId(1), date));
+        let verdicts = evaluator.close_day(&policy, SettlementDate(date));
+        assert_eq!(verdicts.contains_key(&(LEAVER, EUR)), is_receiver);
+    }
+}
+
+#[test]
 fn restricted_members_have_one_encoding() {
     let [before, after] = create_policies();
     assert_eq!(Policy::decode(&after.encode()), Ok(after));
-    let suffixes: [&[u8]; 5] =
-        [&[0, 0, 0, 0], &[0, 0, 0, 2], &[3, 0, 0, 1], &[1, 0, 0, 1, 1, 0, 0, 1], &[1, 0, 0]];
+    let suffixes: [&[u8]; 6] = [
+        &[0, 0, 0, 0],
+        &[0, 0, 0, 2],
+        &[0, 0, 0, 3],
+        &[3, 0, 0, 1],
+        &[1, 0, 0, 1, 1, 0, 0, 1],
+        &[1, 0, 0],
+    ];
     for suffix in suffixes {
         assert!(Policy::decode(&[&before.encode(), suffix].concat()).is_err(), "{suffix:?}");
     }

@@ -4,9 +4,9 @@
 //! the ledger admits its member, and any gateway is down once its member is retired.
 
 use curlew_history::Event as HistoryEvent;
-use curlew_ledger::MEMBER_DRAIN_PERIOD_MS;
 use curlew_messages::genesis::Member;
 use curlew_messages::maintenance::Motion;
+use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{MemberDirectory, MemberId, Policy, SettlementDate};
@@ -56,11 +56,13 @@ impl Simulation {
         }
     }
 
-    /// Runs until no removed member is draining, and returns `false` after a timeout.
-    pub fn wait_for_member_drains(&mut self) -> bool {
-        self.run_until(4 * MEMBER_DRAIN_PERIOD_MS, |simulation| {
-            simulation.network().member_records().all(|(_, record)| !record.is_draining)
-        })
+    /// Has a quorum remove `member`. The ledger needs an attested time for that.
+    pub fn remove_member(&mut self, member: MemberId) {
+        if self.get_status().days.attested_time.is_none() {
+            self.attest_time(WallTime::from_date(self.client.get_date(), 0));
+            self.run_for(500);
+        }
+        self.approve_motion(&Motion::RemoveMember(member));
     }
 
     /// Returns the members that there have been, and any spare ones up to `sender`.

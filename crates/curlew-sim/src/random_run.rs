@@ -142,9 +142,7 @@ fn run_random_schedule(
                 simulation.change_auditors(joiner_count, &leavers, departure);
             }
             Action::AddMember(member) => simulation.add_member(member),
-            Action::RemoveMember(member) => {
-                simulation.approve_motion(&Motion::RemoveMember(member))
-            }
+            Action::RemoveMember(member) => simulation.remove_member(member),
             Action::MoveLedgerNode(firm) => {
                 let [ledger_address, consensus_address] =
                     [1, 2].map(|port| format!("host-{time_ms}:{port}"));
@@ -168,7 +166,7 @@ fn run_random_schedule(
     if job_random.random_ratio(1, 10) {
         simulation.run_for(2 * VERDICT_TIMEOUT_MS + 10_000);
     }
-    assert!(simulation.wait_for_member_drains(), "seed {seed}: a member's drain timed out");
+
     // The end of a drain changes the policy, usually after the last scheduled payment.
     if simulation.config.receive_only_member.is_some() {
         check_payment_liveness(&mut simulation, &mut random);

@@ -65,7 +65,7 @@ impl Workload {
         });
         let eligible_members: Vec<_> = ((0..=u8::MAX).map(MemberId).zip(policy.eligibilities()))
             .take(members.member_count())
-            .filter_map(|(member, it)| it.includes(options.settlement_date).then_some(member))
+            .filter_map(|(member, it)| it.can_send(options.settlement_date).then_some(member))
             .collect();
         let create_zipf = |count| WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64));
         Ok(Self {

@@ -3,7 +3,6 @@
 use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_follower::LoadedPolicy;
 use curlew_messages::maintenance::day::{BarReason, Filing};
-use curlew_messages::roster::Status;
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
@@ -96,11 +95,8 @@ impl Reader<'_> {
         let (policy, date) = (loaded.compiled.policy(), payment.payment.settlement_date);
         // The index has no counterparty, so any member that has lost its eligibility since may be that one.
         let may_be_ineligible = |attempt: &Attempt| {
-            let mut members = self.ledger.network.member_records().zip(policy.eligibilities());
-            members.any(|((_, record), eligibility)| match eligibility.includes(date) {
-                true => record.status != Status::Active,
-                false => attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version),
-            })
+            policy.eligibilities().iter().any(|it| !it.can_send(date))
+                && attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
         };
         let frees_id = |attempt: &Attempt| match attempt.state.get_refusal_reason() {
             Some(reason) if !reason.is_transient() => Ok(true),
@@ -159,9 +155,6 @@ impl Reader<'_> {
             Err(reason) => Err(reason),
             Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
                 Err(BarReason::TotalsNotFixed)
-            }
-            Ok(()) if payment.has_removed_member(&self.ledger.network) => {
-                Err(BarReason::MemberNotEligible)
             }
             Ok(()) => {
                 policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
@@ -235,7 +228,11 @@ impl Admitter<'_> {
             payments.into_iter().zip(&checked)
         {
             if is_queued {
-                self.submissions.payments.pipeline.add_payment(now_ms, payment);
+                self.submissions.payments.pipeline.add_payment(
+                    now_ms,
+                    payment,
+                    &self.ledger.calendar,
+                );
             } else if state == PaymentState::Pending {
                 self.submissions.payments.pipeline.join_repetition(&payment);
             } else if let Some(position) = state.get_position()

@@ -24,7 +24,11 @@ impl Admitter<'_> {
             }
             let placeholder = self.tag_placeholder();
             if self.submissions.payments.pipeline.get_content_tag(placeholder.id_tag).is_none() {
-                self.submissions.payments.pipeline.add_payment(now_ms, placeholder);
+                self.submissions.payments.pipeline.add_payment(
+                    now_ms,
+                    placeholder,
+                    &self.ledger.calendar,
+                );
             }
         }
         Rejection::PositionPending

@@ -69,6 +69,8 @@ pub struct CommitJob {
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) group_keys: Arc<GroupKeys>,
     pub(crate) payments: Vec<TaggedPayment>,
+    /// The payments that are known to belong in [`Committed::invalid_tags`].
+    pub(crate) invalid_tags: Vec<Tag>,
     /// Whether the submission gets the placeholders of `payments`.
     pub(crate) has_placeholders: bool,
 }
@@ -78,9 +80,9 @@ pub(crate) struct Committed {
     pub(crate) entry: Vec<u8>,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) payments: Vec<CommittedPayment>,
-    /// Payments that the policy does not permit, and a later one may.
+    /// Payments that get a placeholder, such as those in a currency that the policy has dropped.
     pub(crate) invalid_tags: Vec<Tag>,
-    /// Payments from or to a removed member. That refusal is permanent, and a placeholder would show
+    /// Payments from or to an ineligible member. That refusal is permanent, and a placeholder would show
     /// everyone the counterparty.
     pub(crate) ineligible_tags: Vec<Tag>,
 }
@@ -105,7 +107,7 @@ impl CommitJob {
         }
         let (session, sequence) = (self.session, self.submission.sequence);
         let (mut payments, mut invalid_tags, mut ineligible_tags) =
-            (Vec::with_capacity(self.payments.len()), Vec::new(), Vec::new());
+            (Vec::with_capacity(self.payments.len()), self.invalid_tags, Vec::new());
         let mut group_keys = BTreeMap::new();
         for tagged in &self.payments {
             (group_keys.entry(tagged.get_group()))

@@ -112,11 +112,10 @@ impl Submissions {
         };
         let session = SessionId { number, nonce: ledger.nonce };
         let pipeline = &mut self.payments.pipeline;
-        pipeline.apply_roster(&ledger.network);
         let jobs = std::iter::from_fn(|| {
             pipeline.poll_commit_job(
                 now,
-                ledger.member,
+                ledger,
                 session,
                 policy,
                 &self.group_keys,

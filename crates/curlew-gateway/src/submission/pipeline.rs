@@ -11,18 +11,18 @@ use curlew_follower::LoadedPolicy;
 use curlew_follower::pacing::{Now, Timeout};
 use curlew_follower::stages::{Stage, StageTimes};
 use curlew_indexer::SessionId;
-use curlew_messages::Network;
 use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
+use curlew_messages::maintenance::day::Calendar;
 use curlew_messages::shards::ShardSet;
 use curlew_proof::{CommittedPayment, CompiledPolicy};
-use curlew_rules::MemberId;
+use curlew_rules::{DayStatus, Policy};
 use foldhash::HashMap;
 
 use super::congestion::CongestionController;
 use super::jobs::{CommitJob, Committed};
-use super::placeholders::NO_PAYMENT_DATE;
 use crate::keys::GroupKeys;
+use crate::ledger::LedgerView;
 use crate::tags::TaggedPayment;
 
 /// The most undecided payments; further ones are declined.
@@ -43,8 +43,19 @@ struct PendingPayment {
     tagged: TaggedPayment,
     refusal_count: u8,
     admitted_ms: u64,
-    /// Whether it has been part of a submission, so that ledger nodes may know its tags.
-    was_submitted: bool,
+    /// Whether its date was outside the window at its admission.
+    was_outside_window: bool,
+}
+
+impl PendingPayment {
+    /// Whether its date is or was outside the window, and follows the last date of a removed member. All such
+    /// payments get placeholders. A commitment would be impossible only for those to that member, and ledger
+    /// nodes that have seen an earlier submission would notice which are missing.
+    fn needs_placeholder(&self, policy: &Policy, calendar: &Calendar) -> bool {
+        let date = self.tagged.payment.settlement_date;
+        (self.was_outside_window || calendar.get_status(date) == DayStatus::OutsideWindow)
+            && policy.eligibilities().iter().any(|it| it.has_left_before(date))
+    }
 }
 
 struct OutstandingSubmission {
@@ -77,8 +88,6 @@ pub(crate) struct Pipeline {
     released: Vec<Tag>,
     /// The pending payments that a member's removal refuses.
     ineligible_tags: Vec<Tag>,
-    /// The version of the last roster in [`Self::apply_roster`].
-    roster_version: u32,
     pub(crate) stage_times: StageTimes,
 }
 
@@ -99,11 +108,13 @@ impl Pipeline {
         records.iter().map(|record| self.payments[&record.id_tag].admitted_ms).collect()
     }
 
-    pub(crate) fn add_payment(&mut self, now_ms: u64, tagged: TaggedPayment) {
+    pub(crate) fn add_payment(&mut self, now_ms: u64, tagged: TaggedPayment, calendar: &Calendar) {
+        let was_outside_window =
+            calendar.get_status(tagged.payment.settlement_date) == DayStatus::OutsideWindow;
         self.queue.push_back(tagged.id_tag);
         self.payments.insert(
             tagged.id_tag,
-            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms, was_submitted: false },
+            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms, was_outside_window },
         );
     }
 
@@ -159,22 +170,6 @@ impl Pipeline {
 
     pub(crate) fn take_released_payments(&mut self) -> Vec<Tag> {
         std::mem::take(&mut self.released)
-    }
-
-    /// Refuses the queued payments from or to a member that `network` has removed. Those that were submitted
-    /// continue while the policy permits them, or their absence would show ledger nodes the counterparty.
-    pub(crate) fn apply_roster(&mut self, network: &Network) {
-        let version = network.roster_id().version;
-        if std::mem::replace(&mut self.roster_version, version) == version {
-            return;
-        }
-        self.queue.retain(|id_tag| {
-            let PendingPayment { tagged, was_submitted, .. } = &self.payments[id_tag];
-            let is_payment = tagged.payment.settlement_date != NO_PAYMENT_DATE;
-            let is_refused = is_payment && !was_submitted && tagged.has_removed_member(network);
-            self.ineligible_tags.extend(is_refused.then_some(id_tag));
-            !is_refused
-        });
     }
 
     /// Removes the payments that a member's removal refuses, and returns their id tags.
@@ -241,7 +236,7 @@ impl Pipeline {
     pub(super) fn poll_commit_job(
         &mut self,
         now: Now,
-        member: MemberId,
+        LedgerView { member, calendar, .. }: &LedgerView,
         session: SessionId,
         policy: &LoadedPolicy,
         group_keys: &Arc<GroupKeys>,
@@ -260,10 +255,14 @@ impl Pipeline {
         };
         let id_tags: Vec<_> = queue.drain(..payment_count).collect();
         congestion.record_submission(now.time_ms, byte_count, self.count_unordered_bytes());
-        let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
+        let (mut payments, mut invalid_tags) = (Vec::with_capacity(id_tags.len()), Vec::new());
         for id_tag in &id_tags {
-            let pending = self.payments.get_mut(id_tag).expect("a queued payment is pending");
-            pending.was_submitted = true;
+            let pending = &self.payments[id_tag];
+            match !has_placeholders && pending.needs_placeholder(policy.compiled.policy(), calendar)
+            {
+                true => invalid_tags.push(*id_tag),
+                false => payments.push(pending.tagged.clone()),
+            }
             self.stage_times.record(Stage::Queue, 1, now.time_ms - pending.admitted_ms);
         }
         let (sequence, policy_version) = (self.next_sequence, policy.id.version);
@@ -280,7 +279,7 @@ impl Pipeline {
         self.submissions.insert(sequence, outstanding);
         let records = Vec::new();
         let submission = Submission {
-            member,
+            member: *member,
             session: session.number,
             sequence,
             sequence_floor,
@@ -288,7 +287,15 @@ impl Pipeline {
             records,
         };
         let (policy, group_keys) = (policy.compiled.clone(), group_keys.clone());
-        Some(CommitJob { submission, session, policy, group_keys, payments, has_placeholders })
+        Some(CommitJob {
+            submission,
+            session,
+            policy,
+            group_keys,
+            payments,
+            invalid_tags,
+            has_placeholders,
+        })
     }
 
     /// Stores the output of a commit job, unless it has no record or a policy change has voided its submission.

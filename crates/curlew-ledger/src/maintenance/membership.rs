@@ -35,6 +35,11 @@ pub(super) enum MembershipError {
     EarlyEpoch,
     #[error("members are added and removed only by their own motions")]
     MemberChange,
+    #[error(
+        "a member's last date follows from today's, which the ledger nodes have not attested or \
+         the firms not confirmed; see `curlew status`, and approve the removal again afterwards"
+    )]
+    UnconfirmedDate,
     #[error("{0} already waits for its replacement to report")]
     AlreadyReplaced(String),
     #[error("the replacement {0} is leaving or retired, expected active")]
@@ -94,8 +99,15 @@ impl Membership {
             return Err(MembershipError::EarlyEpoch);
         }
         if changes.iter().any(|change| {
-            use RosterChange::{AddMember, DrainMember, RemoveMember, RetireMember};
-            matches!(change, AddMember { .. } | DrainMember(_) | RemoveMember(_) | RetireMember(_))
+            use RosterChange::{AddMember, DismissMember, DrainMember, RemoveMember, RetireMember};
+            matches!(
+                change,
+                AddMember { .. }
+                    | DismissMember { .. }
+                    | DrainMember(_)
+                    | RemoveMember(_)
+                    | RetireMember(_)
+            )
         }) {
             return Err(MembershipError::MemberChange);
         }

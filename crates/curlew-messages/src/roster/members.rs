@@ -23,10 +23,11 @@ pub struct MemberRecord {
     pub first_key: PublicKey,
     /// The earliest settlement date of its payments, or `None` for a member of the genesis.
     pub first_date: Option<SettlementDate>,
+    /// The latest settlement date on which it receives payments, once it has been removed.
+    pub last_date: Option<SettlementDate>,
     /// Its status.
     pub status: Status,
-    /// Whether it is leaving but still eligible, so that submitted payments to it can be accepted. If they were
-    /// refused, ledger nodes would see which payments are not submitted again, and so their counterparty.
+    /// Whether it is leaving but still eligible, as it was for 15 s under protocol version 3.
     pub is_draining: bool,
 }
 
@@ -34,13 +35,22 @@ impl MemberRecord {
     pub(super) fn new(member: &Member, first_date: Option<SettlementDate>) -> Self {
         let Member { name, public_key } = member.clone();
         let status = Status::Active;
-        Self { name, public_key, first_key: public_key, first_date, status, is_draining: false }
+        Self {
+            name,
+            public_key,
+            first_key: public_key,
+            first_date,
+            last_date: None,
+            status,
+            is_draining: false,
+        }
     }
 
     /// Returns what the policy in force says about the member.
     pub fn to_eligibility(&self) -> Eligibility {
         let first_date = self.first_date.unwrap_or(Eligibility::UNRESTRICTED.first_date);
-        Eligibility { first_date, is_removed: self.status != Status::Active && !self.is_draining }
+        let is_removed = self.status != Status::Active && !self.is_draining;
+        Eligibility { first_date, is_removed, last_date: self.last_date }
     }
 }
 
@@ -65,12 +75,17 @@ impl Roster {
         Ok(())
     }
 
-    pub(super) fn remove_member(&mut self, member: MemberId) -> Result<(), RosterError> {
-        // The rules before the revision have no separate change for the drain.
+    pub(super) fn remove_member(
+        &mut self,
+        member: MemberId,
+        last_date: Option<SettlementDate>,
+    ) -> Result<(), RosterError> {
+        // Only protocol version 3 has a separate change for the drain.
         if !self.members.get(usize::from(member.0)).is_some_and(|record| record.is_draining) {
             self.drain_member(member)?;
         }
-        self.get_member(member, &[Status::Leaving])?.is_draining = false;
+        let record = self.get_member(member, &[Status::Leaving])?;
+        (record.is_draining, record.last_date) = (false, last_date);
         Ok(())
     }
 

@@ -19,8 +19,19 @@ fn flow_to_an_ineligible_member_is_ill_formed() {
         transaction_limit: u64::MAX,
         daily_limit: 0,
     };
-    let eligibilities = [(0, false), (20_000, false), (20_001, false), (0, true)]
-        .map(|(date, is_removed)| Eligibility { first_date: SettlementDate(date), is_removed });
+    let eligibilities = [
+        (0, None),
+        (20_000, None),
+        (20_001, None),
+        (0, Some(None)),
+        (0, Some(Some(19_999))),
+        (0, Some(Some(20_000))),
+    ]
+    .map(|(date, removal)| Eligibility {
+        first_date: SettlementDate(date),
+        is_removed: removal.is_some(),
+        last_date: removal.flatten().map(SettlementDate),
+    });
     let policy = Policy::new(1, [row], [], SizeClass::Two).unwrap();
     let mut network = Network::from_policy(policy.replace_members(&eligibilities).unwrap());
     let payment =
@@ -32,8 +43,10 @@ fn flow_to_an_ineligible_member_is_ill_formed() {
                 .swap(0, receiver.into());
         }
     };
-    assert_eq!(decide_forgery(&mut network, &payment, redirect_flow(1)), Outcome::PASS);
-    for receiver in [2, 3] {
+    for receiver in [1, 5] {
+        assert_eq!(decide_forgery(&mut network, &payment, redirect_flow(receiver)), Outcome::PASS);
+    }
+    for receiver in [2, 3, 4] {
         check_forgery(&mut network, &payment, redirect_flow(receiver));
         let (payment, seed) =
             (Payment { counterparty: MemberId(receiver), ..payment.clone() }, network.draw_seed());

@@ -10,7 +10,7 @@
 //! | each of the 4,096 buckets | key count (`u16`), ascending `u64` fingerprints |
 //! | exemption count | `u32` |
 //! | each exemption, by ascending key | bucket (`u16`), fingerprint (`u64`), 1 if it is listed or else 0 (`u8`) |
-//! | to the end, each member whose eligibility is restricted, by ascending index | index (`u8`), first date (`u16`), 1 if it is removed or else 0 (`u8`) |
+//! | to the end, each member whose eligibility is restricted, by ascending index | index (`u8`), first date (`u16`), and a `u8`: 0, 1 if it is removed, or 2 if it is removed and its last date (`u16`) follows |
 //!
 //! Version 1 ends after the buckets.
 
@@ -32,7 +32,7 @@ const fn compute_encoded_length(row_count: usize, key_count: usize, exempt_count
 
 const _: () = assert!(
     compute_encoded_length(MAX_LIMIT_ROW_COUNT, MAX_SANCTIONS_KEY_COUNT, MAX_EXEMPT_KEY_COUNT)
-        + 4 * MAX_MEMBER_COUNT
+        + 6 * MAX_MEMBER_COUNT
         <= MAX_POLICY_BYTES
 );
 
@@ -90,7 +90,10 @@ impl Policy {
         for (&eligibility, index) in self.eligibilities.iter().zip(0..=u8::MAX) {
             if eligibility != Eligibility::UNRESTRICTED {
                 let [low, high] = eligibility.first_date.0.to_le_bytes();
-                bytes.extend([index, low, high, eligibility.is_removed.into()]);
+                let last_date = eligibility.last_date.filter(|_| eligibility.is_removed);
+                let flag = u8::from(eligibility.is_removed) + u8::from(last_date.is_some());
+                bytes.extend([index, low, high, flag]);
+                bytes.extend(last_date.iter().flat_map(|date| date.0.to_le_bytes()));
             }
         }
         bytes
@@ -183,9 +186,11 @@ impl<'a> Decoder<'a> {
         let mut restrictions = Vec::new();
         while let Ok([index, low, high, flag]) = self.read_array() {
             let first_date = SettlementDate(u16::from_le_bytes([low, high]));
-            let eligibility = Eligibility { first_date, is_removed: flag == 1 };
+            let last_date = (flag == 2).then(|| self.read_array()).transpose()?;
+            let last_date = last_date.map(|bytes| SettlementDate(u16::from_le_bytes(bytes)));
+            let eligibility = Eligibility { first_date, is_removed: flag > 0, last_date };
             let is_ascending = restrictions.last().is_none_or(|&(last, _)| last < index);
-            if flag > 1 || eligibility == Eligibility::UNRESTRICTED || !is_ascending {
+            if flag > 2 || eligibility == Eligibility::UNRESTRICTED || !is_ascending {
                 return Err(InvalidEncoding("the restricted members are not in canonical form"));
             }
             restrictions.push((index, eligibility));

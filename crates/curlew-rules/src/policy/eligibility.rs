@@ -10,17 +10,31 @@ use crate::{MemberId, Payment, PaymentError, PaymentFault, SettlementDate, Trans
 pub struct Eligibility {
     /// The earliest settlement date of such a payment.
     pub first_date: SettlementDate,
-    /// Whether the member has been removed, so that it is a party to no further payment.
+    /// Whether the member has been removed, so that it sends no further payment.
     pub is_removed: bool,
+    /// The latest settlement date on which a removed member receives payments. A removal before protocol
+    /// version 4 has none.
+    pub last_date: Option<SettlementDate>,
 }
 
 impl Eligibility {
     /// The eligibility of a member of the genesis until its removal.
-    pub const UNRESTRICTED: Self = Self { first_date: SettlementDate(0), is_removed: false };
+    pub const UNRESTRICTED: Self =
+        Self { first_date: SettlementDate(0), is_removed: false, last_date: None };
 
-    /// Whether the member can be a party to a new payment that settles on `date`.
-    pub fn includes(self, date: SettlementDate) -> bool {
-        !self.is_removed && date >= self.first_date
+    /// Whether the member can send a new payment that settles on `date`.
+    pub fn can_send(self, date: SettlementDate) -> bool {
+        date >= self.first_date && !self.is_removed
+    }
+
+    /// Whether the member can receive a new payment that settles on `date`.
+    pub fn can_receive(self, date: SettlementDate) -> bool {
+        date >= self.first_date && !self.has_left_before(date)
+    }
+
+    /// Whether the member has been removed, and receives no payment on `date` or later.
+    pub fn has_left_before(self, date: SettlementDate) -> bool {
+        self.is_removed && Some(date) > self.last_date
     }
 }
 
@@ -60,13 +74,16 @@ impl Policy {
     /// Checks that both members of `payment` are eligible on its settlement date. A part of a
     /// statement moves no money, so only the ledger restricts its date.
     pub fn check_eligibility(&self, payment: &Payment) -> Result<(), PaymentError> {
-        let is_eligible = |member: MemberId| {
-            let eligibility = self.eligibilities.get(usize::from(member.0));
-            eligibility.is_some_and(|it| it.includes(payment.settlement_date))
-        };
-        for (field, member) in [("member", payment.member), ("counterparty", payment.counterparty)]
-        {
-            if payment.kind == TransactionKind::Payment && !is_eligible(member) {
+        let date = payment.settlement_date;
+        let get_eligibility = |member: MemberId| self.eligibilities.get(usize::from(member.0));
+        for (field, is_eligible) in [
+            ("member", get_eligibility(payment.member).is_some_and(|it| it.can_send(date))),
+            (
+                "counterparty",
+                get_eligibility(payment.counterparty).is_some_and(|it| it.can_receive(date)),
+            ),
+        ] {
+            if payment.kind == TransactionKind::Payment && !is_eligible {
                 return Err(PaymentError::new(field, PaymentFault::IneligibleMember));
             }
         }

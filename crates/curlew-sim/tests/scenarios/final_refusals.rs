@@ -1,7 +1,5 @@
 //! The refusal of a payment holds for every copy of its request, also after its reason has ended.
 
-use std::collections::BTreeSet;
-
 use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Request, Response, TaggedPayment};
 use curlew_indexer::GroupRow;
@@ -18,7 +16,7 @@ use crate::idempotency::{
     admit_payment, create_record, drop_deals, erase_gateway, get_next_position, submit_once,
     tag_former_payment, tag_payment,
 };
-use crate::member_drain::{begin_removal, complete_removal};
+use crate::member_removal::{create_dated_record, remove_member, start_with_window};
 use crate::pruning::prune_blocks;
 use crate::support::*;
 
@@ -68,11 +66,8 @@ fn refusal_for_a_future_date_outlasts_the_window_and_other_content() {
 /// and other content with its id.
 fn refuse_before_removal(
     tag_attempt: fn(&Simulation, &PaymentRecord) -> TaggedPayment,
-    remove_member: fn(&mut Simulation),
 ) -> (Simulation, PaymentRecord, TaggedPayment) {
-    let day_windows = Some(DayWindows::default());
-    let mut simulation = start_simulation(Config { day_windows, ..Config::new(0, 7) });
-    simulation.attest_time(WallTime::from_date(FIRST_DATE, 0));
+    let mut simulation = start_with_window(Some(30));
     let counterparty = simulation.fixture().members.names()[2].clone();
     let record = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
     drop_deals(&mut simulation);
@@ -89,28 +84,22 @@ fn refuse_before_removal(
 
 #[test]
 fn refusal_for_too_few_auditors_outlasts_other_content_that_a_removal_admits() {
-    for remove_member in [begin_removal, complete_removal] {
-        for tag_attempt in [tag_payment, tag_former_payment] {
-            let (mut simulation, record, other_content) =
-                refuse_before_removal(tag_attempt, remove_member);
-            let payment = tag_payment(&simulation, &record);
-            assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
-            simulation.run_for(1000);
-            assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
-        }
+    for tag_attempt in [tag_payment, tag_former_payment] {
+        let (mut simulation, record, other_content) = refuse_before_removal(tag_attempt);
+        let payment = tag_payment(&simulation, &record);
+        assert_eq!(admit_payment(&mut simulation, other_content), Ok(PaymentState::Pending));
+        simulation.run_for(1000);
+        assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
     }
 }
 
 #[test]
 fn removal_does_not_free_the_id_of_a_refusal_that_an_earlier_release_indexed() {
-    for remove_member in [begin_removal, complete_removal] {
-        let (mut simulation, record, other_content) =
-            refuse_before_removal(tag_former_payment, remove_member);
-        simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
-        let payment = tag_payment(&simulation, &record);
-        assert_eq!(admit_payment(&mut simulation, other_content), Ok(crate::idempotency::CONFLICT));
-        assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
-    }
+    let (mut simulation, record, other_content) = refuse_before_removal(tag_former_payment);
+    simulation.remove_payment_row(MEMBER, tag_former_payment(&simulation, &record).content_tag);
+    let payment = tag_payment(&simulation, &record);
+    assert_eq!(admit_payment(&mut simulation, other_content), Ok(crate::idempotency::CONFLICT));
+    assert_final_refusal(&mut simulation, payment, RefusalReason::TooFewAuditors);
 }
 
 fn set_currencies(simulation: &mut Simulation, codes: &[&[u8; 3]]) {
@@ -157,13 +146,13 @@ fn refusal_for_a_policy_change_outlasts_the_policy_and_spares_other_payments() {
 
 #[test]
 fn queued_payment_to_a_removed_member_gets_no_position() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_with_window(None);
     drop_submissions(&mut simulation);
     let counterparty = simulation.fixture().members.names()[2].clone();
     let other = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
-    let record = create_record(&simulation, "b");
+    let record = create_dated_record(&simulation, "b", 50);
     let [other, payment] = [other, record.clone()].map(|it| simulation.submit_record(it));
-    complete_removal(&mut simulation);
+    remove_member(&mut simulation);
     deliver_all_frames(&mut simulation);
     let state = wait_for_state(&mut simulation, payment, Wait::Accepted);
     assert!(wait_for_state(&mut simulation, other, Wait::Verdict).get_outcome().is_some());
@@ -175,33 +164,6 @@ fn queued_payment_to_a_removed_member_gets_no_position() {
     let copy = tag_payment(&simulation, &record);
     assert_eq!(admit_payment(&mut simulation, copy), Ok(state));
     assert_clean(simulation);
-}
-
-/// No submission reaches a ledger node during the whole drain.
-#[test]
-#[should_panic(expected = "only the payments to the removed member are not submitted again")]
-fn known_issue_submission_that_a_removal_voids_shows_ledger_nodes_no_counterparty() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    let frames = drop_submissions(&mut simulation);
-    simulation.submit_payments(MEMBER, 20, 0);
-    complete_removal(&mut simulation);
-    let list_id_tags = |policy_version| {
-        BTreeSet::from_iter(
-            frames
-                .borrow()
-                .iter()
-                .flat_map(|it| match decode_entry(&it.2) {
-                    Some(EntryBody::Submission(it)) if it.policy_version == policy_version => {
-                        it.records
-                    }
-                    _ => Vec::new(),
-                })
-                .map(|record| record.id_tag.0),
-        )
-    };
-    let [before, after] = [1, 2].map(list_id_tags);
-    assert!(before.len() == 20 && !after.is_empty());
-    assert!(before == after, "only the payments to the removed member are not submitted again");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use curlew_messages::message::Message;
 use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
-use crate::member_drain::{begin_removal, complete_removal};
+use crate::member_removal::{create_dated_record, remove_member, start_with_window};
 use crate::support::*;
 
 pub const CONFLICT: PaymentState = PaymentState::Refused(RefusalReason::PaymentConflict);
@@ -245,18 +245,16 @@ fn first_item_with_an_id_that_is_not_rejected_binds_it() {
 
 #[test]
 fn removal_of_its_counterparty_frees_the_id_of_a_refused_payment() {
-    for remove_member in [begin_removal, complete_removal] {
-        let mut simulation = start_simulation(Config::new(0, 7));
-        let record = create_record(&simulation, "a");
-        let counterparty = simulation.fixture().members.names()[2].clone();
-        let corrected = tag_payment(&simulation, &PaymentRecord { counterparty, ..record.clone() });
-        drop_deals(&mut simulation);
-        let payment = simulation.submit_record(record);
-        assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
-        assert_eq!(admit_payment(&mut simulation, corrected.clone()), Ok(CONFLICT));
-        remove_member(&mut simulation);
-        assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
-    }
+    let mut simulation = start_with_window(None);
+    let record = create_dated_record(&simulation, "a", 50);
+    let counterparty = simulation.fixture().members.names()[2].clone();
+    let corrected = tag_payment(&simulation, &PaymentRecord { counterparty, ..record.clone() });
+    drop_deals(&mut simulation);
+    let payment = simulation.submit_record(record);
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
+    assert_eq!(admit_payment(&mut simulation, corrected.clone()), Ok(CONFLICT));
+    remove_member(&mut simulation);
+    assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
 }
 
 /// Restarts the gateway with an empty disk.

@@ -28,7 +28,7 @@ mod ledger;
 mod ledger_server;
 mod liveness;
 mod lost_acknowledgements;
-mod member_drain;
+mod member_removal;
 mod membership;
 mod policy_approvals;
 mod policy_recovery;

@@ -17,7 +17,7 @@ use super::arguments::OperatorArguments;
 use super::read_document;
 use crate::cluster::{LocalCluster, Operation};
 use crate::deployment::PublicPart;
-use crate::membership::{POLL_INTERVAL, start_nodes};
+use crate::membership::start_nodes;
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_object};
 use crate::policy::wait_for_gateways;
@@ -42,11 +42,11 @@ pub enum MemberCommand {
         #[command(flatten)]
         operators: OperatorArguments,
     },
-    /// End a member's payments, and retire its gateway after its open dates have closed
+    /// End a member's payments. It receives them up to the end of the date window, and is then retired
     Remove {
         /// The member
         name: String,
-        /// Wait until the policy in force refuses its payments
+        /// Wait until the gateways of a local cluster have the policy with its removal
         #[arg(long)]
         wait: bool,
         #[command(flatten)]
@@ -60,6 +60,7 @@ struct MemberReport {
     member: String,
     status: Status,
     first_settlement_date: Option<SettlementDate>,
+    last_settlement_date: Option<SettlementDate>,
     roster_version: u32,
 }
 
@@ -143,7 +144,7 @@ async fn remove_member(
     })?;
     let validation = operators.check_changes(&[RosterChange::RemoveMember(member)]);
     operators.approve_validated_motion(Motion::RemoveMember(member), validation).await?;
-    operators.wait_for_member_drains().await?;
+    operators.wait_for_member_policy().await?;
     create_report(operators, member, wait).await
 }
 
@@ -153,11 +154,19 @@ async fn create_report(
     wait: bool,
 ) -> anyhow::Result<MemberReport> {
     if wait {
-        let timeout = operators.timeout;
-        let outcome = tokio::time::timeout(timeout, wait_for_policy(operators)).await;
-        outcome.with_context(|| {
-            format!("the motion has passed, but no policy has its members after {timeout:?}")
-        })??;
+        let _spinner = progress::create_spinner("waiting for the policy with the new members");
+        operators.wait_for_member_policy().await?;
+        if let Some(loaded) = operators.session.ledger.policy() {
+            let timeout = operators.timeout;
+            let outcome = tokio::time::timeout(
+                timeout,
+                wait_for_gateways(operators.cluster.as_ref(), loaded.id.version),
+            )
+            .await;
+            outcome.with_context(|| {
+                format!("the motion has passed, but a gateway lacks its policy after {timeout:?}")
+            })??;
+        }
     }
     let network = operators.network();
     let record = network.get_member_record(member).context("the roster lacks the member")?;
@@ -165,24 +174,13 @@ async fn create_report(
         member: record.name.clone(),
         status: record.status,
         first_settlement_date: record.first_date,
+        last_settlement_date: record.last_date,
         roster_version: network.roster_id().version,
     })
 }
 
-/// Waits until the policy in force, if there is one, has the members of the roster.
-async fn wait_for_policy(operators: &mut Operators) -> anyhow::Result<()> {
-    let _spinner = progress::create_spinner("waiting for the policy with the new members");
-    while let Some(loaded) = operators.session.ledger.policy() {
-        if loaded.compiled.policy().eligibilities() == operators.network().list_eligibilities() {
-            return wait_for_gateways(operators.cluster.as_ref(), loaded.id.version).await;
-        }
-        operators.session.ledger.follow_ledger(POLL_INTERVAL).await;
-    }
-    Ok(())
-}
-
 fn print_members(operators: &Operators, format: Format) -> std::io::Result<()> {
-    let columns = ["name", "status", "first_settlement_date", "public_key"];
+    let columns = ["name", "status", "first_settlement_date", "public_key", "last_settlement_date"];
     let mut writer = RowWriter::open_stdout(format, &columns)?;
     for (_, record) in operators.network().member_records() {
         writer.write_row(&[
@@ -190,6 +188,7 @@ fn print_members(operators: &Operators, format: Format) -> std::io::Result<()> {
             record.status.to_string().as_str().into(),
             record.first_date.map(|date| date.to_string()).as_deref().into(),
             record.public_key.to_string().as_str().into(),
+            record.last_date.map(|date| date.to_string()).as_deref().into(),
         ])?;
     }
     writer.finish()

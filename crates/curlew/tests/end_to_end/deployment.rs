@@ -154,7 +154,13 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
         let execution = workspace.run_offline(arguments);
         (execution.exit_code == Some(0)).then(|| execution.expect_rows())
     });
-    assert_eq!(select_columns(&rows, &["status"]), [["accepted"], ["refused"]]);
+    assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
+    let arguments = "member list --config f01/operators/f01.toml --output json";
+    let leaver = workspace.run_offline(arguments).expect_rows().remove(2);
+    assert!(
+        leaver["status"] == "leaving" && leaver["last_settlement_date"].is_string(),
+        "{leaver}"
+    );
 
     let addresses = format!("--ledger 127.0.0.1:{} --auditor 127.0.0.1:{}", port - 5, port - 2);
     workspace

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew::cluster::Role;
+use curlew_rules::SettlementDate;
 use serde_json::json;
 
 use crate::harness::{RULES, TestCluster, select_columns, wait_until};
@@ -38,6 +39,8 @@ fn member_joins_and_another_leaves_under_load() {
         cluster.run_command("submit leaver.csv --wait").expect_rows()[0]["position"].take();
     let leaver_gateway = cluster.open_cluster().get_node("m03").unwrap().clone();
 
+    // The leaver's last date is then tomorrow, which can be closed.
+    cluster.run_command("schedule set --date-window-ahead 1d").expect_success();
     let is_stopped = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let _guard = StopGuard(&is_stopped);
@@ -50,20 +53,28 @@ fn member_joins_and_another_leaves_under_load() {
             assert_eq!(removed["status"], "leaving");
         }
     });
+    let leaver = cluster.run_command("member list").expect_rows().remove(2);
+    let last_date: SettlementDate =
+        leaver["last_settlement_date"].as_str().unwrap().parse().unwrap();
+    cluster.run_command("schedule set --date-window-ahead 30d").expect_success();
     cluster.write_payments(
         "later.csv",
         &[
             format!("to-joiner,m01,m04,D,C,7.00,EUR,{DATE}"),
             format!("from-joiner,m04,m02,D,C,2.00,EUR,{DATE}"),
-            "too-early,m01,m04,D,C,1.00,EUR,2027-01-07".into(),
             format!("to-leaver,m01,m03,D,C,1.00,EUR,{DATE}"),
+            "too-early,m01,m04,D,C,1.00,EUR,2027-01-07".into(),
+            format!("too-late,m01,m03,D,C,1.00,EUR,{}", SettlementDate(last_date.0 + 1)),
             format!("from-leaver,m03,m01,D,C,1.00,EUR,{DATE}"),
         ],
     );
     let rows = cluster.run_command("submit later.csv --wait").expect_rows();
-    assert_eq!(select_columns(&rows[..2], &RULES), [["pass"; 3]; 2]);
+    assert_eq!(select_columns(&rows[..3], &RULES), [["pass"; 3]; 3]);
+    let advice =
+        cluster.run_command("advice create later.csv --payment-id to-leaver").expect_json();
+    crate::advice::run_advice_verify(&cluster, &advice).expect_success();
     assert_eq!(
-        select_columns(&rows[2..], &["status", "reason"]),
+        select_columns(&rows[3..], &["status", "reason"]),
         [["refused", "member_not_eligible"]; 3]
     );
     assert_eq!(cluster.run_command("submit leaver.csv").expect_rows()[0]["position"], position);
@@ -72,7 +83,7 @@ fn member_joins_and_another_leaves_under_load() {
     let arguments = "verify certificate.json --genesis cluster/genesis.json --output json";
     assert_eq!(cluster.run_offline(arguments).expect_json()["member"], "m04");
 
-    let balances = [("m01", 23), ("m02", 2), ("m03", -30), ("m04", 5)];
+    let balances = [("m01", 22), ("m02", 2), ("m03", -29), ("m04", 5)];
     let rows = balances.map(|(member, closing)| format!("{member},EUR,{DATE},0,{closing}"));
     cluster.write_balances("balances.csv", &rows);
     cluster.run_command("statement submit balances.csv").expect_success();
@@ -81,6 +92,7 @@ fn member_joins_and_another_leaves_under_load() {
         cluster.run_command(&format!("day certificate {DATE} --member m04 --currency EUR"));
     cluster.write_file("certificate.json", certificate.expect_success());
     assert_eq!(cluster.run_offline(arguments).expect_json()["member"], "m04");
+    cluster.run_command(&format!("day close {last_date}")).expect_success();
     wait_until("the retired member's gateway exits", || {
         leaver_gateway.pid_file().read_pid().unwrap().is_none().then_some(())
     });

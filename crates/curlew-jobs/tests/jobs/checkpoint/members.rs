@@ -4,7 +4,7 @@ use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Extension;
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::Motion;
-use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::day::{Group, WallTime};
 use curlew_messages::roster::{RosterChange, RosterChanges, Status};
 use curlew_rules::{MemberId, SettlementDate};
 use curlew_sim::Config;
@@ -23,8 +23,21 @@ fn start_harness(seed: u64) -> Harness {
 /// Has `motion` pass, and waits until the gateways have the policy that follows from it.
 fn change_members(harness: &mut Harness, motion: &Motion) {
     decide_motion(&mut harness.simulation, motion).unwrap();
-    assert!(harness.simulation.wait_for_member_drains());
     harness.run_for(3000);
+}
+
+fn set_today(harness: &mut Harness, today: SettlementDate) {
+    harness.simulation.attest_time(WallTime::from_date(today, 0));
+    harness.run_for(1000);
+}
+
+/// Starts on the day before [`DATE`], which is the last in the window, and so that of a leaver.
+fn start_before_last_date(seed: u64) -> Harness {
+    let mut config = Config { spare_member_count: JOINERS.len(), ..create_config(seed, 8) };
+    config.day_windows.as_mut().unwrap().future_day_count = Some(1);
+    let mut harness = Harness::start(config);
+    set_today(&mut harness, SettlementDate(DATE.0 - 1));
+    harness
 }
 
 fn add_member(harness: &mut Harness, member: MemberId) {
@@ -119,13 +132,14 @@ fn joiner_takes_no_part_in_a_date_that_was_cut_off() {
 
 #[test]
 fn leaver_closes_its_open_dates_and_is_then_retired() {
-    let (mut harness, leaver_group) = (start_harness(3), Group { member: LEAVER, ..GROUP });
+    let (mut harness, leaver_group) =
+        (start_before_last_date(3), Group { member: LEAVER, ..GROUP });
     harness.pay([(GROUP, LEAVER.0, 5), (leaver_group, 1, DAILY_LIMIT)]);
     change_members(&mut harness, &Motion::RemoveMember(LEAVER));
-    harness.evaluator.add_leaver(DATE, LEAVER);
-    assert_ineligible(&mut harness, GROUP, LEAVER);
+    set_today(&mut harness, DATE);
+    assert_ineligible(&mut harness, Group { date: NEXT_DATE, ..GROUP }, LEAVER);
     assert_ineligible(&mut harness, leaver_group, MemberId(1));
-    harness.pay([(GROUP, 1, 4), (Group { date: NEXT_DATE, ..GROUP }, 1, 4)]);
+    harness.pay([(GROUP, LEAVER.0, 3), (GROUP, 1, 4), (Group { date: NEXT_DATE, ..GROUP }, 1, 4)]);
     let get_status =
         |harness: &Harness| harness.simulation.network().get_status(NodeId::Gateway(LEAVER));
     assert_eq!(get_status(&harness), Some(Status::Leaving));
@@ -136,19 +150,27 @@ fn leaver_closes_its_open_dates_and_is_then_retired() {
 }
 
 #[test]
-fn leaver_takes_part_in_a_date_whose_first_payment_is_ordered_during_its_drain() {
-    let mut harness = start_harness(3);
-    decide_motion(&mut harness.simulation, &Motion::RemoveMember(LEAVER)).unwrap();
+fn leaver_takes_part_in_a_date_whose_first_payment_is_ordered_after_its_removal() {
+    let mut harness = start_before_last_date(3);
+    change_members(&mut harness, &Motion::RemoveMember(LEAVER));
+    harness.run_for(20_000);
     harness.pay([(GROUP, 1, 4)]);
-    assert!(harness.simulation.wait_for_member_drains());
-    harness.run_for(3000);
-    harness.evaluator.add_leaver(DATE, LEAVER);
     close_with_statements(&mut harness, DATE, &[0, 1, 2]);
 }
 
 #[test]
+fn leaver_without_a_statement_fails_and_holds_back_no_close() {
+    let mut harness = start_before_last_date(3);
+    change_members(&mut harness, &Motion::RemoveMember(LEAVER));
+    harness.pay([(GROUP, LEAVER.0, 4)]);
+    let verdicts = harness.close_day(DATE);
+    assert_eq!(verdicts[&Group { member: LEAVER, ..GROUP }].conservation, Some(false));
+    harness.wait_until(|it| !it.simulation.network().is_current(NodeId::Gateway(LEAVER)));
+}
+
+#[test]
 fn ledger_refuses_a_reused_name_the_last_removal_and_direct_roster_changes() {
-    let simulation = &mut start_harness(4).simulation;
+    let simulation = &mut start_before_last_date(4).simulation;
     let Motion::AddMember { mut member, first_date } =
         simulation.create_admission(JOINERS[0], None)
     else {
@@ -168,6 +190,13 @@ fn ledger_refuses_a_reused_name_the_last_removal_and_direct_roster_changes() {
         ),
         (
             Motion::ChangeRoster(RosterChanges(vec![RosterChange::DrainMember(LEAVER)])),
+            "own motions",
+        ),
+        (
+            Motion::ChangeRoster(RosterChanges(vec![RosterChange::DismissMember {
+                member: MemberId(0),
+                last_date: DATE,
+            }])),
             "own motions",
         ),
     ] {

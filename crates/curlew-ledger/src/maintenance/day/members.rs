@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_messages::maintenance::day::Calendar;
 use curlew_rules::{MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
@@ -12,16 +13,20 @@ use super::{Days, get_payment_limit};
 
 #[derive(Serialize, Deserialize)]
 enum Leaver {
-    /// The dates that had transactions at its removal, and lack final verdicts.
+    /// Before protocol version 4: the dates that had transactions at its removal, and lack final verdicts.
     Filing(BTreeSet<SettlementDate>),
     /// Its gateway can fetch the last verdicts and their certificates until this confirmed time.
     Fetching {
         end_ms: u64,
     },
     Retired,
-    /// Precedes `Filing`. Until this confirmed time it can receive payments on any date, but send none.
+    /// Under protocol version 3: until this confirmed time it can receive payments on any date, but send none.
     Draining {
         end_ms: u64,
+    },
+    /// It takes part in every date up to this one, but sends no payment. Precedes `Fetching`.
+    Receiving {
+        last_date: SettlementDate,
     },
 }
 
@@ -46,6 +51,7 @@ impl MemberChanges {
         self.first_dates.get(&member).is_none_or(|&first_date| date >= first_date)
             && (self.leavers.get(&member)).is_none_or(|leaver| match leaver {
                 Leaver::Draining { .. } => true,
+                Leaver::Receiving { last_date } => date <= *last_date,
                 Leaver::Filing(dates) => dates.contains(&date),
                 Leaver::Fetching { .. } | Leaver::Retired => false,
             })
@@ -91,6 +97,33 @@ impl Days {
         self.members.has_new_member = true;
     }
 
+    /// Returns the last date of a member that is removed now, or `None` while the date is unknown or
+    /// unconfirmed. It covers every date that a payment in flight can be accepted for: if that acceptance
+    /// depended on the receiver, ledger nodes would see which payments are not submitted again.
+    pub(in crate::maintenance) fn select_last_date(&self) -> Option<SettlementDate> {
+        let today = self.clock.time.filter(|_| self.clock.get_step_time().is_none())?.to_date();
+        // A member must be able to leave a network that takes any future date.
+        let windows = self.windows.filter(|it| it.future_day_count.is_some()).unwrap_or_default();
+        let window_end = *windows.get_date_window(today).end();
+        self.list_dates().into_iter().chain([window_end]).max()
+    }
+
+    pub(in crate::maintenance) fn dismiss_member(
+        &mut self,
+        member: MemberId,
+        last_date: SettlementDate,
+    ) {
+        self.members.leavers.insert(member, Leaver::Receiving { last_date });
+    }
+
+    /// Whether no date up to `last_date` takes payments or lacks final verdicts.
+    fn has_closed_dates(&self, last_date: SettlementDate) -> bool {
+        let Calendar { cut_off_date, window, .. } = &self.calendar;
+        (*cut_off_date >= Some(last_date)
+            || window.as_ref().is_some_and(|it| *it.start() > last_date))
+            && self.list_active_dates().range(..=last_date).next().is_none()
+    }
+
     pub(in crate::maintenance) fn drain_member(&mut self, member: MemberId, end_ms: u64) {
         self.members.leavers.insert(member, Leaver::Draining { end_ms });
     }
@@ -112,12 +145,15 @@ impl Days {
     pub(in crate::maintenance) fn take_retirements(&mut self, now_ms: u64) -> Vec<MemberId> {
         let (mut leavers, mut retirements) =
             (std::mem::take(&mut self.members.leavers), Vec::new());
+        let end_ms = now_ms + self.windows.unwrap_or_default().statement_window_ms;
         for (&member, leaver) in &mut leavers {
             match leaver {
+                Leaver::Receiving { last_date } if self.has_closed_dates(*last_date) => {
+                    *leaver = Leaver::Fetching { end_ms };
+                }
                 Leaver::Filing(dates) => {
                     dates.retain(|&date| self.list_groups(date).next().is_some());
                     if dates.is_empty() {
-                        let end_ms = now_ms + self.windows.unwrap_or_default().statement_window_ms;
                         *leaver = Leaver::Fetching { end_ms };
                     }
                 }
@@ -125,7 +161,10 @@ impl Days {
                     *leaver = Leaver::Retired;
                     retirements.push(member);
                 }
-                Leaver::Draining { .. } | Leaver::Fetching { .. } | Leaver::Retired => {}
+                Leaver::Receiving { .. }
+                | Leaver::Draining { .. }
+                | Leaver::Fetching { .. }
+                | Leaver::Retired => {}
             }
         }
         self.members.leavers = leavers;

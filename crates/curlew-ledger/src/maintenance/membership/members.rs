@@ -4,10 +4,12 @@ use curlew_messages::genesis::Member;
 use curlew_messages::roster::{RosterChange, RosterError};
 use curlew_rules::{MemberId, SettlementDate};
 
-use super::Membership;
-use crate::MEMBER_DRAIN_PERIOD_MS;
+use super::{Membership, MembershipError};
 use crate::maintenance::Context;
 use crate::maintenance::day::Days;
+
+/// The confirmed time for which a removed member drains under protocol version 3.
+const DRAIN_PERIOD_MS: u64 = 15_000;
 
 impl Membership {
     pub(in crate::maintenance) fn add_member(
@@ -29,12 +31,12 @@ impl Membership {
         context: &Context<'_>,
         days: &mut Days,
         member: MemberId,
-    ) -> Result<(), RosterError> {
+    ) -> Result<(), MembershipError> {
         if !context.network.protocol().drains_members {
             return self.finish_removal(context, days, member);
         }
         self.stage_changes(context, &[RosterChange::DrainMember(member)])?;
-        days.drain_member(member, context.now.confirmed_ms + MEMBER_DRAIN_PERIOD_MS);
+        days.drain_member(member, context.now.confirmed_ms + DRAIN_PERIOD_MS);
         Ok(())
     }
 
@@ -43,9 +45,15 @@ impl Membership {
         context: &Context<'_>,
         days: &mut Days,
         member: MemberId,
-    ) -> Result<(), RosterError> {
-        self.stage_changes(context, &[RosterChange::RemoveMember(member)])?;
-        days.remove_member(member);
+    ) -> Result<(), MembershipError> {
+        if context.network.protocol().has_last_dates {
+            let last_date = days.select_last_date().ok_or(MembershipError::UnconfirmedDate)?;
+            self.stage_changes(context, &[RosterChange::DismissMember { member, last_date }])?;
+            days.dismiss_member(member, last_date);
+        } else {
+            self.stage_changes(context, &[RosterChange::RemoveMember(member)])?;
+            days.remove_member(member);
+        }
         Ok(())
     }
 
@@ -55,7 +63,7 @@ impl Membership {
         context: &Context<'_>,
         days: &mut Days,
     ) {
-        // Only a roster at its limit of changes refuses. The member then stays leaving.
+        // After a refusal the member stays leaving, and the next block tries again.
         for member in days.list_drained_members(context.now.confirmed_ms) {
             let _ = self.finish_removal(context, days, member);
         }

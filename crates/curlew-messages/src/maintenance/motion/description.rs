@@ -170,7 +170,7 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
         RosterChange::DrainMember(member) => {
             format!("drain member {}", network.get_name(NodeId::Gateway(*member)))
         }
-        RosterChange::RemoveMember(member) => {
+        RosterChange::RemoveMember(member) | RosterChange::DismissMember { member, .. } => {
             format!("remove member {}", network.get_name(NodeId::Gateway(*member)))
         }
         RosterChange::RetireMember(member) => {

@@ -11,6 +11,7 @@ use curlew_ledger::Ledger;
 use curlew_messages::block::BlockResult;
 use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
 use curlew_messages::genesis::{Auditor, AuditorId, Firm, FirmId};
+use curlew_messages::maintenance::day::{ClockReading, TimeAttestation, WallTime};
 use curlew_messages::maintenance::reaudit::{Request, Rule, RuleVersion};
 use curlew_messages::maintenance::{
     ApprovalOutcome, ApprovalReceipt, ApprovalRequest, AuditorChange, Departure, Intent,
@@ -18,6 +19,7 @@ use curlew_messages::maintenance::{
 };
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_rules::{Currency, LimitRow, Policy, PolicyPart, ScreeningKey, SizeClass};
+use curlew_sim::FIRST_DATE;
 use curlew_sim::{Config, Fixture};
 
 use crate::ledger::Chain;
@@ -106,7 +108,18 @@ impl Chain {
         let policy = Policy::new(3, [create_limit_row(0)], create_list(0), SizeClass::Two).unwrap();
         chain.approve_policy(0..6, 1, 0, &policy).unwrap();
         let opening = SessionOpening { member: MEMBER, session: 1, nonce: Tag([0; 16]) };
-        chain.execute_block(0, &[chain.fixture.sign_entry(EntryBody::ShardClaim(opening.into()))]);
+        let attest_time = |firm| {
+            let attestation = TimeAttestation { firm, time: WallTime::from_date(FIRST_DATE, 0) };
+            EntryBody::ClockReading(ClockReading { height: 0, attestation })
+        };
+        let bodies = chain
+            .ledger
+            .network()
+            .firms()
+            .map(attest_time)
+            .chain([EntryBody::ShardClaim(opening.into())]);
+        let entries = Vec::from_iter(bodies.map(|body| chain.fixture.sign_entry(body)));
+        chain.execute_block(0, &entries);
         chain
     }
 
@@ -177,9 +190,6 @@ impl Chain {
     fn pass_command(&mut self, command: &Command) {
         let outcome = self.run_command(0..6, command, APPROVE);
         assert!(matches!(outcome, ApprovalOutcome::Passed(_)), "{command:?}: {outcome:?}");
-        while self.ledger.network().member_records().any(|(_, it)| it.is_draining) {
-            self.execute_block(1000, &[]);
-        }
         // A change of members reaches the policy in the next block.
         self.execute_block(0, &[]);
     }
