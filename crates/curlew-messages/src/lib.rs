@@ -17,6 +17,7 @@ pub mod confirmation;
 mod draw;
 pub mod entry;
 pub mod evidence;
+pub mod firm_counts;
 pub mod genesis;
 pub mod history_query;
 mod index_set;

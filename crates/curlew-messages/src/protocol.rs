@@ -103,6 +103,8 @@ define_protocol_config! {
     seal_timeout_ms: u64 = 20_000;
     /// The draw requires all 7 seats, and motions keep a firm that can substitute.
     has_substitutes: bool = false, V3 => true;
+    /// So does the draw of a network that has no firm for a substitute.
+    always_requires_all_seats: bool = false, V4 => true;
     /// Witnesses' receipt reports close a batch, and relayed votes and barred batches advance it.
     has_receipt_reports: bool = false, V3 => true;
 
@@ -122,6 +124,8 @@ define_protocol_config! {
 
     // Auditors and firms.
 
+    /// A removal keeps 10 firms, and an unforced loss keeps active auditors in 9.
+    guards_firm_counts: bool = false, V4 => true;
     /// A motion can name a joiner that is already admitted, and withdraw a pending key rotation.
     allows_repeated_roster_changes: bool = false, V3 => true;
     /// A lost disk or corruption is recorded at once, and counts only until its repair ends.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::firms::Epoch;
 pub use self::firms::LedgerNode;
 pub use self::members::MemberRecord;
+use crate::firm_counts::{MIN_AUDITING_FIRM_COUNT, MIN_DEPLOYMENT_FIRM_COUNT};
 use crate::genesis::{
     Auditor, AuditorId, Firm, FirmId, Genesis, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, Member,
 };
@@ -208,7 +209,7 @@ pub enum RosterError {
     /// No committee could be drawn afterwards.
     #[error("{0} firms would have an active auditor, expected at least {COMMITTEE_SIZE}")]
     TooFewFirms(usize),
-    /// See [`check_substitutes`](crate::substitution::check_substitutes).
+    /// See [`check_removal`](crate::firm_counts::check_removal).
     #[error(
         "7 firms would have an active auditor, expected at least 8 in a network of 10 or more firms; \
          add an auditor to another firm first"
@@ -243,6 +244,19 @@ pub enum RosterError {
     /// The change removes the last member.
     #[error("0 members would be active, expected at least 1")]
     NoActiveMember,
+    /// See [`check_removal`](crate::firm_counts::check_removal).
+    #[error(
+        "{0} firms would remain, expected at least {MIN_DEPLOYMENT_FIRM_COUNT}, since with fewer any 3 of \
+         them can forge blocks and certificates; add a firm first"
+    )]
+    TooFewLedgerFirms(usize),
+    /// See [`check_unforced_loss`](crate::firm_counts::check_unforced_loss).
+    #[error(
+        "{0} firms would have an active auditor, expected at least {MIN_AUDITING_FIRM_COUNT}, since all \
+         payments stop while fewer than {COMMITTEE_SIZE} firms verify them; replace the lost auditors in \
+         the same command, or declare the loss with --force"
+    )]
+    TooFewSpareFirms(usize),
 }
 
 /// Every firm, auditor and member there has been, indexed by identifier.

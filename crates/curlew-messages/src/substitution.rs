@@ -5,42 +5,23 @@
 //! seventh is late, the lane's auditor of a firm outside the committee verifies that share instead.
 //! This substitute stores nothing and is no holder. See journal/seven-verifiers.md.
 
-use std::collections::BTreeSet;
-
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{RosterError, Status};
-use crate::{AuditorId, IndexSet, Network, NodeId, codec};
+use crate::{AuditorId, IndexSet, Network, codec};
 
 /// With this many firms, 3 faulty ones cannot withhold both a seat and all its substitutes.
 pub const MIN_SUBSTITUTION_FIRM_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - 1;
 
-/// Whether the rules require 7 verified seats while `active_firm_count` firms of `network` have
-/// active auditors. With 7 of them there is no substitute, so one firm's outage would stop all payments.
-/// A network whose ledger tolerates 3 Byzantine firms requires them even then.
+/// Whether a transaction needs 7 verified seats while `active_firm_count` firms of `network` have active
+/// auditors. Protocol version 3 exempted a network of under 10 firms that had no substitute.
 pub fn requires_all_seats(network: &Network, active_firm_count: usize) -> bool {
-    network.protocol().has_substitutes
-        && (active_firm_count > COMMITTEE_SIZE
-            || network.firms().count() >= MIN_SUBSTITUTION_FIRM_COUNT)
-}
-
-/// Refuses a change from `current` to `next` after which [`requires_all_seats`] holds without a substitute,
-/// so that one firm can stop all payments. A declared loss is exempt: its auditors verify nothing anyway.
-pub fn check_substitutes(current: &Network, next: &Network) -> Result<(), RosterError> {
-    let lacks_substitute = |network: &Network| {
-        let active = network.auditor_records().filter(|&(.., status)| status == Status::Active);
-        let is_active =
-            |&firm: &_| network.get_status(NodeId::Ledger(firm)) == Some(Status::Active);
-        BTreeSet::from_iter(active.map(|(_, auditor, _)| auditor.firm)).len() <= COMMITTEE_SIZE
-            && network.firms().filter(is_active).count() >= MIN_SUBSTITUTION_FIRM_COUNT
-    };
-    match current.protocol().has_substitutes && lacks_substitute(next) && !lacks_substitute(current)
-    {
-        true => Err(RosterError::NoSubstitute),
-        false => Ok(()),
-    }
+    let protocol = network.protocol();
+    protocol.always_requires_all_seats
+        || protocol.has_substitutes
+            && (active_firm_count > COMMITTEE_SIZE
+                || network.firms().count() >= MIN_SUBSTITUTION_FIRM_COUNT)
 }
 
 /// One seat for each of some transactions of a batch. It holds the transactions by seat.

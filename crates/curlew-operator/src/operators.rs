@@ -1,13 +1,14 @@
 //! The ledger as the operators of one or more firms see it: they approve motions and read its state.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_ledger_client::wait_for_response;
+use curlew_messages::firm_counts::check_removal;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
 use curlew_messages::protocol::ProtocolVersion;
+use curlew_messages::roster::RosterError;
 use curlew_messages::roster::{self, RosterChange, RosterChanges};
 use curlew_messages::{Network, NodeId};
 use curlew_node::config::OperatorConfig;
@@ -248,11 +249,17 @@ impl<C: Cluster> Operators<C> {
 
     /// Fails if the roster refuses those of `changes` that it lacks, which the ledger reports only once a
     /// quorum has approved them. On a local cluster that takes no time, so the check is left to the ledger.
-    pub fn check_changes(&self, changes: &[RosterChange]) -> anyhow::Result<()> {
+    pub fn check_changes(
+        &self,
+        changes: &[RosterChange],
+        check_firm_counts: impl Fn(&Network, &Network) -> Result<(), RosterError>,
+    ) -> anyhow::Result<()> {
         if self.cluster.is_none() {
             let mut changes = changes.to_vec();
             changes.retain(|change| !change.is_in_force(self.network()));
-            self.network().apply_changes(&changes).context("the ledger would refuse the change")?;
+            (self.network().apply_changes(&changes))
+                .and_then(|next| check_firm_counts(self.network(), &next))
+                .context("the ledger would refuse the change")?;
         }
         Ok(())
     }
@@ -271,7 +278,7 @@ impl<C: Cluster> Operators<C> {
 
     /// Approves `changes` as one motion.
     pub async fn change_roster(&mut self, changes: Vec<RosterChange>) -> anyhow::Result<()> {
-        let validation = self.check_changes(&changes);
+        let validation = self.check_changes(&changes, check_removal);
         let unchanged =
             Vec::from_iter(changes.iter().filter(|it| it.is_in_force(self.network())).cloned());
         let motion = Motion::ChangeRoster(RosterChanges(changes));

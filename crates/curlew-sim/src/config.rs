@@ -21,6 +21,8 @@ pub struct Config {
     pub auditor_counts: Vec<usize>,
     /// The firm of each auditor that may join later, in the order of admission.
     pub spare_auditor_firms: Vec<FirmId>,
+    /// An auditor whose heartbeats are lost; see [`Self::with_substitute_firm`].
+    pub unreported_auditor: Option<AuditorId>,
     /// The number of members in the genesis.
     pub member_count: usize,
     /// The number of gateway processes of the first member. The others have one.
@@ -73,6 +75,7 @@ impl Config {
             seed,
             auditor_counts: vec![1; firm_count],
             spare_auditor_firms: Vec::new(),
+            unreported_auditor: None,
             member_count: 3,
             replica_count: 1,
             spare_member_count: 0,
@@ -104,6 +107,13 @@ impl Config {
             ..DayWindows::default()
         };
         Self { day_windows: Some(day_windows), ..self }
+    }
+
+    /// Adds a firm whose auditor stays suspended. It verifies a late seat, and is on no committee.
+    pub fn with_substitute_firm(mut self) -> Self {
+        self.unreported_auditor = Some(AuditorId(self.auditor_counts.iter().sum::<usize>() as u16));
+        self.auditor_counts.push(1);
+        self
     }
 
     /// Returns the gateway processes of `member`.

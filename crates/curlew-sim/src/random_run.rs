@@ -167,7 +167,7 @@ fn run_random_schedule(
         simulation.run_for(2 * VERDICT_TIMEOUT_MS + 10_000);
     }
 
-    // The end of a drain changes the policy, usually after the last scheduled payment.
+    // A removal changes the policy, and may follow the last scheduled payment.
     if simulation.config.receive_only_member.is_some() {
         check_payment_liveness(&mut simulation, &mut random);
     }
@@ -186,16 +186,15 @@ fn check_payment_liveness(simulation: &mut Simulation, random: &mut impl Rng) {
     simulation.wait_for_quiescence();
 }
 
-/// Whether enough firms have an active auditor that acknowledges: 7, or 6 in a network without substitutes.
+/// Whether 7 firms have an active auditor that acknowledges.
 fn must_accept_payments(simulation: &Simulation) -> bool {
     let is_withholder = |id| {
         simulation.config.faulty_auditors.get(&id)
             == Some(&AuditorBehaviour::WithheldAcknowledgements)
     };
-    let active_count = simulation.count_firms(|id| simulation.is_active(id));
     let acknowledging_count =
         simulation.count_firms(|id| simulation.is_active(id) && !is_withholder(id));
-    acknowledging_count >= PROMISED_COMMITTEE_SIZE.min(active_count - 1)
+    acknowledging_count >= PROMISED_COMMITTEE_SIZE
 }
 
 pub(crate) fn add_fault(schedule: &mut TimedActions, time_ms: Range<u64>, fault: Fault) {

@@ -203,6 +203,14 @@ impl Simulation {
         recipient: NodeId,
         frame: Bytes,
     ) -> bool {
+        if self.config.unreported_auditor.map(NodeId::Auditor) == Some(sender)
+            && matches!(
+                curlew_messages::codec::decode(&frame),
+                Ok(curlew_messages::message::Message::Heartbeat { .. })
+            )
+        {
+            return false;
+        }
         if self.frame_filter.as_mut().is_none_or(|filter| filter(sender, recipient, &frame)) {
             let delay_ms = self.frame_delay.as_mut().map_or(0, |it| it(sender, recipient, &frame));
             let (pair, Scheduler { now_ms, random, .. }) =

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
+use curlew_messages::firm_counts::{check_removal, check_unforced_loss};
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
@@ -92,7 +93,12 @@ pub async fn change_membership(
             // Height 1 supersedes none of the decisions that the ledger has recorded.
             Err(SupersededCommand(1).into())
         } else {
-            operators.check_changes(&motion.list_roster_changes(operators.network()))
+            let changes = motion.list_roster_changes(operators.network());
+            operators.check_changes(&changes, |current, next| match motion.departure {
+                Departure::Drain => check_removal(current, next),
+                Departure::Loss { is_forced: false } => check_unforced_loss(current, next),
+                Departure::Loss { is_forced: true } => Ok(()),
+            })
         };
     let motion = match lost_firm {
         Some(firm) => Motion::DeclareFirmLost(firm, motion),

@@ -10,11 +10,11 @@ mod retirement;
 use std::collections::BTreeMap;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_messages::firm_counts::{check_removal, check_unforced_loss};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::CampaignId;
 use curlew_messages::maintenance::{AuditorChange, Departure, JobId, RetirementWait, VaultReport};
 use curlew_messages::roster::{RosterChange, RosterError, Status};
-use curlew_messages::substitution::check_substitutes;
 use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ impl Membership {
             return Err(MembershipError::MemberChange);
         }
         let current = context.network.apply_changes(&self.roster_changes)?;
-        check_substitutes(&current, &current.apply_changes(changes)?)?;
+        check_removal(&current, &current.apply_changes(changes)?)?;
         let network = self.stage_changes(context, changes)?;
         let is_new_leaver = |&id: &AuditorId| {
             has_status(&network, id, Status::Leaving) && !self.leavers.contains_key(&id)
@@ -149,6 +149,7 @@ impl Membership {
         if let Departure::Loss { is_forced } = departure {
             if !is_forced {
                 check_loss(context, &network, resharing, &leavers)?;
+                check_unforced_loss(&network, &next)?;
             }
             self.stage_changes(context, &changes)?;
             return Ok(Some(resharing.record_loss(context, leavers, u64::MAX)));

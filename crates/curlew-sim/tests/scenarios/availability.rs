@@ -54,7 +54,7 @@ fn pending_verdict_hides_no_later_one_and_appears_when_a_fourth_holder_returns()
 
 #[test]
 fn six_reachable_holders_accept() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
     crash_auditor(&mut simulation, AuditorId(3));
     let position = complete_payment(&mut simulation, MEMBER).get_position().unwrap();
     assert_eq!(

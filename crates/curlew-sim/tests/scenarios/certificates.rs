@@ -221,7 +221,9 @@ fn advice_opens_only_the_committed_payment() {
 #[test]
 fn advice_fails_if_one_share_is_off_the_cubic() {
     let faulty_members = [(MEMBER, MemberBehaviour::InconsistentShares)].into();
-    let mut simulation = start_simulation(Config { faulty_members, ..Config::new(0, 7) });
+    // Only the rules of version 3 accept it without an accomplice.
+    let mut simulation =
+        start_simulation(Config { faulty_members, genesis_version: 3, ..Config::new(0, 7) });
     let index = simulation.submit_payments(MEMBER, 1, usize::MAX)[0];
     let is_accepted = |it: &Simulation| it.get_state(index).unwrap().get_position().is_some();
     assert!(simulation.run_until(TIMEOUT_MS, is_accepted));

@@ -32,7 +32,7 @@ fn three_liars_and_a_cheating_member_produce_no_conflicting_or_false_verdict() {
             let mut simulation = start_simulation(Config {
                 faulty_auditors: [1, 3, 6].map(|index| (AuditorId(index), lie)).into(),
                 faulty_members: [(MEMBER, behaviour)].into(),
-                ..Config::new(seed, 7)
+                ..Config::new(seed, 7).with_substitute_firm()
             });
             for _ in 0..4 {
                 simulation.submit_payments(MEMBER, 2, 0);
@@ -97,7 +97,9 @@ fn every_attempt_has_a_fresh_commitment() {
 
 #[test]
 fn holder_acknowledges_one_of_two_proofs_and_answers_only_under_the_accepted_one() {
-    let mut simulation = start_with_cheater(0, MemberBehaviour::TwoProofRoots);
+    let faulty_members = [(MEMBER, MemberBehaviour::TwoProofRoots)].into();
+    let mut simulation =
+        start_simulation(Config { faulty_members, ..Config::new(0, 7).with_substitute_firm() });
     let entries =
         capture_frames(&mut simulation, true, |message| matches!(message, Message::Entry(_)));
     let mut outcomes = BTreeSet::new();
@@ -120,7 +122,7 @@ fn holder_acknowledges_one_of_two_proofs_and_answers_only_under_the_accepted_one
     // A verdict does not wait for the seventh holder's deal.
     let is_closed = |simulation: &Simulation| simulation.batches().values().all(|it| it.is_closed);
     assert!(simulation.run_until(TIMEOUT_MS, is_closed));
-    for auditor in simulation.fixture().network.auditors() {
+    for auditor in simulation.fixture().network.auditors().take(7) {
         let statistics = simulation.get_auditor(auditor).unwrap().statistics();
         assert_eq!(statistics.verified_share_count, simulation.batches().len() as u64);
         assert_eq!(statistics.invalid_answer_counts, [].into(), "answers under the other root");

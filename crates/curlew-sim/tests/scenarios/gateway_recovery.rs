@@ -21,7 +21,7 @@ use crate::support::*;
 
 #[test]
 fn verdict_that_never_comes_hides_no_later_one_after_a_restart() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
     let (payment, position) = accept_without_verdict(&mut simulation);
     let auditors = (0..4).map(|id| NodeId::Auditor(AuditorId(id)));
     simulation.begin_fault(Fault::Crash(auditors.chain([GATEWAY]).collect(), DiskState::Empty));

@@ -25,7 +25,7 @@ fn create_hostile_config() -> Config {
         faulty_auditors: [(FAULTY_AUDITOR, AuditorBehaviour::EquivocatingVotes)].into(),
         faulty_members: [(OTHER_MEMBER, MemberBehaviour::TwoProofRoots)].into(),
         faulty_ledger_nodes: [(FirmId(1), FeedBehaviour::Forged)].into(),
-        ..Config::new(0, 7)
+        ..Config::new(0, 7).with_substitute_firm()
     }
 }
 

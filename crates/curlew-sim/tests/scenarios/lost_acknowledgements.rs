@@ -27,7 +27,7 @@ fn lose_disks(simulation: &mut Simulation, nodes: &[NodeId]) {
 fn lost_disks_do_not_count_toward_an_acceptance_or_a_receipt() {
     // The first 5 holders acknowledge in time, and `late_count` more after the losses.
     for (lost_count, late_count, expected) in [(3, 1, 0), (1, 1, 0), (2, 2, 0), (1, 2, 1)] {
-        let mut simulation = start_simulation(Config::new(0, 7));
+        let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
         simulation.run_for(1500);
         let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
         let pauses = [5, 6].map(|index| simulation.begin_fault(Fault::Pause(auditors[index])));
@@ -60,7 +60,7 @@ fn lost_disks_do_not_count_toward_an_acceptance_or_a_receipt() {
 
 #[test]
 fn transaction_with_receipts_from_before_the_losses_is_accepted() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
     simulation.run_for(1500);
     let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
     complete_payment(&mut simulation, MEMBER);
@@ -86,7 +86,7 @@ fn transaction_with_receipts_from_before_the_losses_is_accepted() {
 
 #[test]
 fn accepted_payment_of_an_open_batch_counts_with_its_fewest_possible_holders() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
     simulation.run_for(1500);
     let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
     simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], vec![auditors[6]]));
@@ -117,7 +117,7 @@ struct UnsealedBatch {
 
 impl UnsealedBatch {
     fn create_with_losses(lost_count: usize, sixth: SixthAcknowledgement) -> Self {
-        let mut simulation = start_simulation(Config::new(0, 7));
+        let mut simulation = start_simulation(Config::new(0, 7).with_substitute_firm());
         simulation.run_for(1500);
         let crashes = [0, 1, 2].map(|firm| {
             let nodes = vec![NodeId::Ledger(FirmId(firm))];

@@ -189,6 +189,18 @@ fn motion_drains_a_firm_but_cannot_start_an_epoch() {
 }
 
 #[test]
+fn removals_leave_ten_firms() {
+    let mut chain = create_chain();
+    let mut remove_firms = |firms: &[u8]| {
+        let changes = firms.iter().map(|&index| RosterChange::DrainFirm(FirmId(index))).collect();
+        decide_motion(&mut chain, Motion::ChangeRoster(RosterChanges(changes)))
+    };
+    assert!(remove_firms(&[9, 10, 11]).unwrap().contains("9 firms would remain"));
+    assert_eq!(remove_firms(&[10, 11]), None);
+    assert!(remove_firms(&[9]).unwrap().contains("9 firms would remain"));
+}
+
+#[test]
 fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
     for genesis_version in [2, GENESIS_VERSION] {
         let simulation = start_simulation(Config { genesis_version, ..Config::new(0, 8) });

@@ -18,11 +18,15 @@ use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
 
 use crate::support::*;
 
-/// Two of the 7 ledger nodes forge their replies.
 fn start_pruning_simulation() -> Simulation {
+    start_with_forgers(Config::new(0, 7))
+}
+
+/// Two of the ledger nodes forge their replies.
+fn start_with_forgers(config: Config) -> Simulation {
     let faulty_ledger_nodes = [0, 1].map(|firm| (FirmId(firm), FeedBehaviour::Forged)).into();
     let block_retention_ms = Some(2000);
-    start_simulation(Config { block_retention_ms, faulty_ledger_nodes, ..Config::new(0, 7) })
+    start_simulation(Config { block_retention_ms, faulty_ledger_nodes, ..config })
 }
 
 /// Submits payments of another member until every block so far is below the floor.
@@ -160,7 +164,8 @@ fn auditor_endorses_only_what_it_has_signed() {
 
 #[test]
 fn auditor_that_returns_after_the_block_retention_loses_no_share() {
-    let (mut simulation, auditor) = (start_pruning_simulation(), AuditorId(0));
+    let (mut simulation, auditor) =
+        (start_with_forgers(Config::new(0, 7).with_substitute_firm()), AuditorId(0));
     complete_payments(&mut simulation);
     // The auditor stops after its acknowledgement, and before it has seen the batch close.
     submit_payment(&mut simulation, MEMBER);
@@ -322,7 +327,7 @@ fn last_honest_copy_of_each_segment_restores_all_other_ledger_nodes() {
 
 #[test]
 fn queued_blocks_that_a_segment_has_overtaken_show_no_missing_share() {
-    let mut simulation = start_pruning_simulation();
+    let mut simulation = start_with_forgers(Config::new(0, 7).with_substitute_firm());
     simulation.run_for(1500);
     accept_without_verdict(&mut simulation);
     let auditor = NodeId::Auditor(AuditorId(0));

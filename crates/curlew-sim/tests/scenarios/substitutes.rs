@@ -20,7 +20,8 @@ use crate::support::*;
 
 /// Has a member with 3 accomplice firms submit payments, of which about half break a rule. The last
 /// `lost_firm_count` firms have had all their auditors declared lost.
-fn run_forgery(seed: u64, firm_count: usize, lost_firm_count: usize) -> Simulation {
+fn run_forgery(config: Config, lost_firm_count: usize) -> Simulation {
+    let firm_count = config.auditor_counts.len();
     // Each accomplice firm has a second auditor, which is never on the same committee.
     let auditor_counts = vec![2; firm_count];
     let accomplices = (0..2 * ACCOMPLICE_FIRMS.len() as u16).map(AuditorId);
@@ -28,7 +29,7 @@ fn run_forgery(seed: u64, firm_count: usize, lost_firm_count: usize) -> Simulati
         auditor_counts,
         faulty_auditors: accomplices.map(|id| (id, AuditorBehaviour::Accomplice)).collect(),
         faulty_members: [(MEMBER, MemberBehaviour::ForgedPass)].into(),
-        ..Config::new(seed, firm_count)
+        ..config
     });
     if lost_firm_count > 0 {
         let auditors = simulation.network().auditors();
@@ -55,7 +56,7 @@ fn member_with_three_accomplice_firms_gets_no_forged_pass() {
     for (seed, firm_count, lost_firm_count) in
         [(0, 10, 0), (1, 12, 0), (2, 12, 3), (0, 9, 0), (3, 8, 0)]
     {
-        let simulation = run_forgery(seed, firm_count, lost_firm_count);
+        let simulation = run_forgery(Config::new(seed, firm_count), lost_firm_count);
         let rejected_count =
             sum_statistics(&simulation, |it| it.invalid_deal_counts.values().sum());
         assert!(rejected_count > 10, "forgeries must reach substitutes");
@@ -82,14 +83,19 @@ fn assert_correct_verdicts(simulation: Simulation) {
 
 #[test]
 fn ten_firms_with_auditors_in_only_seven_give_no_forged_pass() {
-    assert_correct_verdicts(run_forgery(0, 10, 3));
+    assert_correct_verdicts(run_forgery(Config::new(0, 10), 3));
 }
 
-/// Seven firms have no substitute. It also shows that the forgery of the tests above is one.
+#[test]
+fn seven_firms_give_three_accomplices_no_forged_pass() {
+    assert_correct_verdicts(run_forgery(Config::new(0, 7), 0));
+}
+
+/// Version 3 accepted on 6 seats among 7 firms. This shows that the forgery of the tests above is one.
 #[test]
 #[should_panic(expected = "a verdict is forged")]
-fn known_issue_seven_firms_give_three_accomplices_no_forged_pass() {
-    assert_correct_verdicts(run_forgery(0, 7, 0));
+fn forgery_succeeds_if_six_verifiers_suffice() {
+    assert_correct_verdicts(run_forgery(Config { genesis_version: 3, ..Config::new(0, 7) }, 0));
 }
 
 #[test]
@@ -102,10 +108,24 @@ fn removal_that_would_let_one_withholder_stop_all_payments_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "one withholder stops all payments")]
-fn known_issue_ten_firms_accept_payments_with_three_lost_and_one_withholder() {
-    let departure = Departure::Loss { is_forced: true };
-    assert_accepted_after_removals(&[&[7, 8, 9].map(AuditorId)], departure);
+fn unforced_loss_keeps_auditors_in_nine_firms() {
+    let losses = [&[8, 9].map(AuditorId)[..], &[AuditorId(9)], &[AuditorId(8)]];
+    let simulation = assert_accepted_after_removals(&losses, Departure::Loss { is_forced: false });
+    assert_eq!(simulation.network().auditors().count(), 9);
+}
+
+/// Six verifiers cannot tell a forgery, so the second promise requires the refusal.
+#[test]
+fn payments_are_refused_after_three_forced_losses_of_ten_and_one_withholder() {
+    let mut simulation = start_with_withholders(0, 10, &[3]);
+    simulation.change_auditors(0, &[7, 8, 9].map(AuditorId), Departure::Loss { is_forced: true });
+    simulation.run_for(10_000);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    assert_eq!(
+        wait_for_state(&mut simulation, payment, Wait::Accepted).get_refusal_reason(),
+        Some(curlew_api::RefusalReason::TooFewAuditors)
+    );
+    assert_clean(simulation);
 }
 
 /// Proposes each of `removals` in a network of 10 firms, of which one withholds its acknowledgements.

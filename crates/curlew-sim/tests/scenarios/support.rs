@@ -27,9 +27,11 @@ pub type Frames = Rc<RefCell<Vec<(NodeId, NodeId, Bytes)>>>;
 /// Returns a simulation in which every session is open.
 pub fn start_simulation(config: Config) -> Simulation {
     let members = (0..config.member_count as u8).map(MemberId);
+    let substitute = config.unreported_auditor;
     let mut simulation = Simulation::new(config);
     let is_ready = |simulation: &Simulation| {
         members.clone().all(|member| simulation.get_gateway(member).unwrap().has_complete_index())
+            && substitute.is_none_or(|it| get_suspended(simulation).contains(&it))
     };
     assert!(simulation.run_until(TIMEOUT_MS, is_ready));
     simulation

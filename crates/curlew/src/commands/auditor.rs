@@ -89,7 +89,8 @@ pub struct LeaverArguments {
     /// Its node and disk are gone: retire it at once, and repair its shares from the other holders
     #[arg(long)]
     lost: bool,
-    /// Declare the loss even if transactions could be left with fewer than 4 holders
+    /// Declare the loss even if transactions could be left with fewer than 4 holders, or fewer than 9 firms
+    /// with an auditor
     #[arg(long, requires = "lost")]
     force: bool,
     #[command(flatten)]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
 use curlew_crypto::Keystore;
+use curlew_messages::firm_counts::MIN_DEPLOYMENT_FIRM_COUNT;
 use curlew_messages::genesis::{Genesis, Parameters};
 use curlew_messages::roster::{RosterError, check_name};
 use curlew_node::config::load_genesis;
@@ -225,6 +226,14 @@ pub fn run_genesis_command(command: GenesisCommand, output: Option<Format>) -> a
             let timeouts =
                 Parameters { acceptance_timeout_ms, silence_timeout_ms, ..Parameters::default() };
             let parameters = schedule.override_parameters(timeouts)?;
+            let firm_count =
+                parts.iter().filter(|it| matches!(it, PublicPart::Firm { .. })).count();
+            ensure!(
+                firm_count >= MIN_DEPLOYMENT_FIRM_COUNT,
+                "the parts have {firm_count} firms, expected at least {MIN_DEPLOYMENT_FIRM_COUNT}, since with \
+                 fewer any 3 of them can forge blocks and certificates; for a smaller trial, use `curlew \
+                 cluster up --firms`"
+            );
             Ok(print_object(output.unwrap_or(Format::Json), &assemble_genesis(parts, parameters)?)?)
         }
         GenesisCommand::Install { file, directory, join } => {

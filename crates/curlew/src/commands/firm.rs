@@ -90,7 +90,8 @@ pub struct LossArguments {
     /// The public.json of an auditor that joins the firm; repeat it for several
     #[arg(long = "part", value_name = "FILE", conflicts_with = "cluster")]
     parts: Vec<PathBuf>,
-    /// Declare the loss even if transactions could be left with fewer than 4 holders
+    /// Declare the loss even if transactions could be left with fewer than 4 holders, or fewer than 9 firms
+    /// with an auditor
     #[arg(long)]
     force: bool,
     #[command(flatten)]

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, bail};
 use clap::Subcommand;
 use curlew_messages::NodeId;
+use curlew_messages::firm_counts::check_removal;
 use curlew_messages::genesis::Member;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::roster::{RosterChange, Status};
@@ -103,7 +104,7 @@ async fn add_member(
     let change = RosterChange::AddMember { member: member.clone(), first_date: SettlementDate(0) };
     let validation = match find_admitted(operators, &member) {
         Some(_) => Err(anyhow!("{} is a member with another first settlement date", member.name)),
-        None => operators.check_changes(&[change]),
+        None => operators.check_changes(&[change], check_removal),
     };
     let motion = Motion::AddMember { member: member.clone(), first_date };
     operators.approve_validated_motion(motion, validation).await?;
@@ -142,7 +143,7 @@ async fn remove_member(
     let member = operators.network().member_directory().get_id(name).with_context(|| {
         format!("the roster has no member {name:?}; `curlew member list` lists them")
     })?;
-    let validation = operators.check_changes(&[RosterChange::RemoveMember(member)]);
+    let validation = operators.check_changes(&[RosterChange::RemoveMember(member)], check_removal);
     operators.approve_validated_motion(Motion::RemoveMember(member), validation).await?;
     operators.wait_for_member_policy().await?;
     create_report(operators, member, wait).await

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{BackgroundProcess, RULES, Workspace, select_columns, wait_until};
 
-const FIRMS: [&str; 7] = ["f01", "f02", "f03", "f04", "f05", "f06", "f07"];
+const FIRMS: [&str; 10] = ["f01", "f02", "f03", "f04", "f05", "f06", "f07", "f08", "f09", "f10"];
 const MEMBERS: [&str; 3] = ["m01", "m02", "m03"];
 
 /// Creates every party's directory with ports from `first_port`, and `genesis.json`.
@@ -107,7 +107,7 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
         let options = format!("--config {firm}/operators/{firm}.toml --wait --timeout 180");
         format!("auditor replace f01-a1 --part f01/nodes/f01-b/public.json {options}")
     };
-    let (quorum, late_firms) = FIRMS.split_at(5);
+    let (quorum, late_firms) = FIRMS.split_at(7);
     let approvals: Vec<_> = quorum.iter().map(|firm| spawn(format_replacement(firm))).collect();
     for mut approval in approvals {
         assert!(approval.0.wait().unwrap().success());
@@ -116,8 +116,8 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
     // The retired auditor exits by itself, with a status after which systemd does not restart it.
     assert!(nodes[1].0.wait().unwrap().success());
     workspace
-        .run_offline("auditor remove f01-b --config f02/operators/f02.toml")
-        .expect_error(&["would refuse", "6 firms"]);
+        .run_offline("firm remove f01 --config f02/operators/f02.toml")
+        .expect_error(&["would refuse", "9 firms would remain"]);
 
     let approve = |firms: &[&str], command: &str| {
         let options = |firm| format!("--config {firm}/operators/{firm}.toml --wait --timeout 180");
@@ -164,30 +164,30 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
 
     let addresses = format!("--ledger 127.0.0.1:{} --auditor 127.0.0.1:{}", port - 5, port - 2);
     workspace
-        .run_offline(&format!("init firm f08 --directory f08 --listen-ip 127.0.0.1 {addresses}"))
+        .run_offline(&format!("init firm f11 --directory f11 --listen-ip 127.0.0.1 {addresses}"))
         .expect_success();
-    workspace.run_offline("genesis install genesis.json --directory f08 --join").expect_success();
-    nodes.push(spawn("ledger run --config f08/nodes/f08-ledger/config.toml".into()));
-    nodes.push(spawn("auditor run --config f08/nodes/f08-a1/config.toml".into()));
-    approve(quorum, "firm add --part f08/public.json");
-    approve(late_firms, "firm add --part f08/public.json");
+    workspace.run_offline("genesis install genesis.json --directory f11 --join").expect_success();
+    nodes.push(spawn("ledger run --config f11/nodes/f11-ledger/config.toml".into()));
+    nodes.push(spawn("auditor run --config f11/nodes/f11-a1/config.toml".into()));
+    approve(quorum, "firm add --part f11/public.json");
+    approve(late_firms, "firm add --part f11/public.json");
 
-    // The quorum is now 6 firms, and the new one is among them.
+    // The quorum is now 8 firms, and the new one is among them.
     let keys =
         workspace.run_offline("init key f01/nodes/f01-ledger/new.key --ledger").expect_success();
     let keys = keys.replacen('\n', " --consensus-key ", 1);
-    approve(&[quorum, &["f08"]].concat(), &format!("firm rotate-keys f01 --ledger-key {keys}"));
+    approve(&[quorum, &["f11"]].concat(), &format!("firm rotate-keys f01 --ledger-key {keys}"));
     nodes[0].stop_process(rustix::process::Signal::TERM);
     let directory = workspace.get_path("f01/nodes/f01-ledger");
     std::fs::rename(directory.join("new.key"), directory.join("node.key")).unwrap();
     nodes[0] = spawn("ledger run --config f01/nodes/f01-ledger/config.toml".into());
-    // Without two other ledger nodes, a block needs the new and the rotated one.
-    drop([4, 2].map(|index| nodes.remove(index)));
+    // Without three other ledger nodes, a block needs the new and the rotated one.
+    drop([6, 4, 2].map(|index| nodes.remove(index)));
     workspace
         .write_payments("later.csv", &["later,m02,m01,XEXPFRPP,XIMPDEFF,10.00,EUR,2027-01-08"]);
     let rows = workspace.run_offline(&format!("submit later.csv --wait {client}")).expect_rows();
     assert_eq!(select_columns(&rows, &RULES), [["pass"; 3]]);
-    workspace.run_offline("verify certificate.json --genesis f08/genesis.json").expect_success();
+    workspace.run_offline("verify certificate.json --genesis f11/genesis.json").expect_success();
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn genesis_depends_only_on_the_set_of_public_parts() {
     assert_eq!(reversed.expect_success(), expected);
 
     let arguments = format_assemble_arguments(list_parties().skip(1));
-    workspace.run_offline(&arguments).expect_error(&["6 firms, expected 7"]);
+    workspace.run_offline(&arguments).expect_error(&["9 firms, expected at least 10"]);
     let arguments = format_assemble_arguments(list_parties().chain(["m01"]));
     workspace.run_offline(&arguments).expect_error(&["m01 appears twice"]);
     workspace.run_offline("genesis assemble genesis.json").expect_error(&["public part"]);

@@ -92,10 +92,10 @@ fn wrong_usage_exits_with_2_and_an_error_with_1() {
 fn output_format_is_honoured_or_rejected() {
     for (format, expected_start) in [("json", "{\n"), ("csv", "key,value\n"), ("table", "key  ")] {
         let workspace = Workspace::create();
-        let mut commands = Vec::from_iter((1..=7).map(|it| {
+        let mut commands = Vec::from_iter((1..=10).map(|it| {
             format!("init firm f{it} --directory f{it} --ledger 127.0.0.1:{it}100 --auditor 127.0.0.1:{it}200")
         }));
-        let parts = String::from_iter((1..=7).map(|it| format!(" f{it}/public.json")));
+        let parts = String::from_iter((1..=10).map(|it| format!(" f{it}/public.json")));
         commands.extend([
             "init key a.key --ledger".into(),
             "init member m1 --directory m1 --gateway 127.0.0.1:8100".into(),

@@ -82,6 +82,18 @@ fn removal_of_a_stopped_auditor_waits_for_its_report_and_names_the_remedy() {
 }
 
 #[test]
+fn loss_of_the_eighth_firm_needs_force() {
+    let cluster = TestCluster::create();
+    cluster.run_command("cluster up --firms 8 --auditors-per-firm 1 --members 2").expect_success();
+    let expected = ["7 firms would have an active auditor, expected at least 9", "--force"];
+    cluster.run_command("firm declare-lost f08").expect_error(&expected);
+    cluster
+        .run_offline("auditor remove f08-a1 --lost --config cluster/operators/f01.toml")
+        .expect_error(&expected);
+    cluster.run_command("firm declare-lost f08 --force --wait").expect_success();
+}
+
+#[test]
 fn status_names_a_single_absent_auditor_that_blocks_a_campaign() {
     let cluster = TestCluster::start(1);
     submit_payments(&cluster, 1);

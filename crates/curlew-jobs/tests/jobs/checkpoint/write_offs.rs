@@ -157,7 +157,8 @@ fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
 #[test]
 fn payment_without_a_verdict_is_lost_only_if_its_holders_lack_their_shares() {
     for erased_count in [0, 2, 3] {
-        let mut harness = Harness::start(create_config(0, 7));
+        let mut harness = Harness::start(create_config(0, 7).with_substitute_firm());
+        harness.run_for(3000);
         // Six holders reach the ledger, but not each other.
         harness.simulation.set_frame_filter(|sender, recipient, _| match (sender, recipient) {
             (NodeId::Auditor(_), NodeId::Auditor(_)) => false,

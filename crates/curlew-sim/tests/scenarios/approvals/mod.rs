@@ -26,7 +26,7 @@ use crate::ledger::Chain;
 use crate::support::MEMBER;
 
 const FIRM_COUNT: u8 = 8;
-const LOSS: Departure = Departure::Loss { is_forced: false };
+const LOSS: Departure = Departure::Loss { is_forced: true };
 /// The intents of a command without and with `--supersede`.
 const APPROVE: Intent = Intent::Approve { superseded_height: 0 };
 const SUPERSEDE: Intent = Intent::Approve { superseded_height: u64::MAX };
