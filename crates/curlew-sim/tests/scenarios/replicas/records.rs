@@ -16,6 +16,8 @@ fn process_that_awaits_pruned_records_starts_from_a_segment() {
     let record = create_payment(&simulation, GATEWAY, "early");
     submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
     simulation.run_for(4000);
+    // If the crash lost the block, its records would arrive with the catch-up.
+    simulation.set_flush_stall(late, false);
     let crash = kill_replica(&mut simulation, late);
     simulation.end_fault(crash);
     simulation.run_for(1000);
