@@ -18,7 +18,7 @@ async fn receiver_rejects_the_advice_of_a_liars_ill_formed_payment() {
     let _lock = crate::CLUSTER_LOCK.lock().await;
     let directory = tempfile::tempdir().unwrap();
     let topology =
-        Topology { firm_count: 7, auditors_per_firm: 1, member_count: 2, gateways_per_member: 1 };
+        Topology { firm_count: 8, auditors_per_firm: 1, member_count: 2, gateways_per_member: 1 };
     let mut cluster = LocalCluster::open_or_create(directory.path(), topology).await.unwrap();
     for node in cluster.nodes().to_vec() {
         cluster.set_executable(&node.name, env!("CARGO_BIN_EXE_curlew"));
