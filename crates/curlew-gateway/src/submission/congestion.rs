@@ -62,7 +62,7 @@ struct Probe {
     holder_count: usize,
     /// The holders that have neither replied nor disconnected.
     awaited: BTreeSet<AuditorId>,
-    /// Whether the deals were still queued at two thirds of the acceptance timeout.
+    /// Whether the deals were still queued a third of the acceptance timeout after the pings.
     has_timed_out: bool,
 }
 
@@ -259,7 +259,9 @@ impl CongestionController {
                     });
                 }
                 Some(probe)
-                    if probe.is_queued() && !probe.has_timed_out && age_ms >= 2 * step_ms =>
+                    if probe.is_queued()
+                        && !probe.has_timed_out
+                        && now_ms >= probe.sent_ms + step_ms =>
                 {
                     probe.has_timed_out = true;
                     let bound = flight.load_bytes.min(self.initial_bytes) / 2.0;
@@ -418,6 +420,17 @@ mod tests {
         assert_eq!(harness.get_window(), 80 << 20);
         harness.controller.handle_tick(60_000, 0, |_| None);
         assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn late_ping_of_a_stalled_gateway_gets_its_whole_timeout() {
+        let (mut harness, list_holders) = (Harness::new(0), |_| Some([AuditorId(0)].into()));
+        harness.controller.record_ordering(harness.now, 0, 100, 4 << 20, 0);
+        assert_eq!(harness.controller.handle_tick(2500, 0, list_holders).len(), 1);
+        for (now_ms, expected_bytes) in [(3400, 4 << 20), (3500, 2 << 20)] {
+            harness.controller.handle_tick(now_ms, 0, list_holders);
+            assert_eq!(harness.get_window(), expected_bytes);
+        }
     }
 
     #[test]

@@ -1,0 +1,75 @@
+# Congestion control in bytes
+
+This supersedes the window of [congestion.md](congestion.md).
+
+## Problem
+
+The window started at 4,096 payments, which is 150 MB at size class 12, and never shrank on a refusal. On an uplink of 100 Mbit/s half of a file
+was refused. At 20 Mbit/s the retries and the queued deals of refused batches kept the link full for good.
+
+A commitment cannot be taken back, and its shares must arrive within 3 s of its ordering. So the first window must fit the slowest supported link,
+and a member that sends 4,700 payments a second at a round trip of 100 ms needs 30 times as much at once.
+
+## Options
+
+Only the last was built. The figures of the others are computed.
+
+| option | why not |
+| --- | --- |
+| Slow start by doubling | 5 rounds of 0.65 s for that member. |
+| Commit optimistically, and deal what the link allows | The rest is refused. Each refusal costs 16 in the ledger's throttle, and looks like a discarded draw. |
+| Delivery rate, as in BBR | It grows only 5-fold in a round at 100 ms. Subtracting the round trips from its interval overestimates a busy link. |
+| Probe with padding before the first batch | On a cold TCP connection it measures TCP's slow start, and a token bucket passes it at line rate. |
+| Acknowledge every deal | Two more messages for each holder and batch, on the main path. |
+| One batch's bytes over its queueing delay | Chosen. It is a lower bound of the link's rate, and opens the window up to 33-fold in a round. |
+
+## What failed, and wrong guesses
+
+- **Growth from each batch's own delay.** A small batch that was ordered just before a large one finished had a short delay and a large load.
+  It opened the window from 4.1 to 5.4 MB at 20 Mbit/s, which is 2.2 s of queue. A batch now inherits the worst delay that was seen during its life.
+- **Waiting for refused deals to drain.** The first version kept their bytes in flight until a ping returned. After a drop from 1,000 to 20 Mbit/s that
+  takes 50 s (computed), and most of it is in the kernel's buffers. Aborting the connections raised a file at 4 Mbit/s from 66% to 80% of the link
+  in the simulator, together with the lower bound of the next item.
+- **One minimum for the window.** At 256 KiB, delay from stalled processes would throttle a fast link, and a dead link would keep payments pending for ever.
+  Delay now lowers it to 2 MiB, and only a timeout that pings have confirmed goes down to one payment.
+- **The client.** `submit` kept 2,048 payments in flight whenever they took over 1 s, which at 100 ms they always do. Its target is now 3 times the least latency.
+
+## Results
+
+In the simulator, with 10 firms and size class 12, the shares' part of the link's capacity over a whole file, before the changes above. No attempt was refused.
+
+| Mbit/s | payments | round trip of 0 or 30 ms | 100 ms |
+| --- | --- | --- | --- |
+| 20 | 1,500 | 92% | 89% |
+| 100 | 4,000 | 93% | 85% |
+| 1,000 | 20,000 | 87% | 77%, of 6.4 s |
+
+The slowest verdict of each 100 ms, in ms, for one cold gateway with 4,700 payments a second on an unlimited link:
+
+| round trip | start, old | start, new | steady, both | after a pause of all auditors for 1 s |
+| --- | --- | --- | --- | --- |
+| 0 | 170 | 170 | 120 | within 60 ms of the old |
+| 30 | 360 | 450, for 0.2 s | 290 | the same |
+| 100 | 900 | 1,340, and above 960 for 0.9 s | 870 | the same |
+
+That one round at the start, and after idleness, is the price of refusing nothing on a slow link.
+
+On real processes, with `tc htb`, 10 firms, a list of 100,000 keys and `curlew submit --wait`. Other work kept the 32 cores at the load shown,
+so every figure is a lower bound. Each row is one run, and no payment was refused in any.
+
+| uplink, Mbit/s | round trip, ms | payments | refused attempts | link busy | load |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 0; 100 | 2,000 | 0 | 98%; 96% | 71; 107 |
+| 100 | 0; 100 | 8,000 | 0 | 94%; 71% | 90; 144 |
+| 1,000 | 0; 100 | 50,000; 60,000 | 0 | 55%; 48% | 82; 137 |
+| 1,000, and 20 after 2 s | 0 | 8,000 | 1,658 | acceptances resumed within 6 s | 91 |
+| 20, with a bucket of 10 MB | 0 | 3,000 | 2,204 | 48 s, against 46 s without the bucket (computed) | 43 |
+
+At a load of 214 the first version used 77% of 20 Mbit/s and 47% of 100. Other members' verdicts then took 1 s too, and the controller
+takes that delay for a queue.
+
+## State
+
+Came: one record for each undecided batch, a round trip for each auditor, the messages `Ping` and `Pong`, and no timer beyond the tick and the
+submission's. Went: the window in payments and its path estimate. The bytes of submissions (3% at class 12) and of substitutes' deals are not
+counted; they act through the delay.
