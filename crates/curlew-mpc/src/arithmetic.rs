@@ -3,7 +3,13 @@
 
 use curlew_crypto::Element;
 
+use crate::opening::open_shares;
 use crate::{Exchange, Field, Lanes, Opened, Product, Session, Share};
+
+/// A checked share of the inner product of some values with secret random ones. It is zero if they all
+/// are, and uniform otherwise. Nothing about it is known until [`Session::open_zero_tests`] gets it.
+#[derive(Clone, Copy)]
+pub struct ZeroTest(pub(crate) Element);
 
 impl<E: Exchange> Session<E> {
     /// Opens for each group of consecutive `values` whether all of them are zero, in 7 rounds.
@@ -17,6 +23,21 @@ impl<E: Exchange> Session<E> {
         values: &Lanes<Share>,
         group_lengths: &Lanes<usize>,
     ) -> Opened<bool> {
+        let tests = self.prepare_zero_tests(values, group_lengths).await;
+        self.open_zero_tests(&tests).await
+    }
+
+    /// Opens whether each of `tests`, which are of this session, is of zeros, in 1 round.
+    pub async fn open_zero_tests(&mut self, tests: &Lanes<ZeroTest>) -> Opened<bool> {
+        open_shares(&mut self.mesh, &tests.map(|test| test.0)).await.map(|&it| it == Element::ZERO)
+    }
+
+    /// The first 6 rounds of [`Self::test_zero`], which reveal nothing.
+    pub(crate) async fn prepare_zero_tests(
+        &mut self,
+        values: &Lanes<Share>,
+        group_lengths: &Lanes<usize>,
+    ) -> Lanes<ZeroTest> {
         let factors = self.generate_random(|lane| values[lane].len()).await;
         let products = group_lengths.map_lanes(|lane, lengths, output| {
             assert_eq!(lengths.iter().sum::<usize>(), values[lane].len(), "sum of group_lengths");
@@ -26,7 +47,8 @@ impl<E: Exchange> Session<E> {
                 .extend(lengths.iter().map(|&length| terms.by_ref().take(length).sum::<Product>()));
         });
         let masked = self.multiply(products).await;
-        self.open(&masked).await.map(|&word| word == Element::ZERO)
+        self.verify().await;
+        masked.map(|share| ZeroTest(share.value()))
     }
 
     /// Replaces each of `bases` by its powers 0 to `degree`, in ceil(log2(`degree`)) rounds.

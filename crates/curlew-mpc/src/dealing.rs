@@ -16,7 +16,7 @@ use crate::mesh::{Exchange, Lane, Mesh, PeerWords, create_cursors, take_words};
 const SEEDED_SEAT_COUNT: usize = THRESHOLD - 1;
 
 /// A seed has at least 256 bits.
-pub(crate) const SEED_WORD_COUNT: usize = 5;
+const SEED_WORD_COUNT: usize = 5;
 
 /// The Lagrange weights of the seats for the constant term of a polynomial of degree 6.
 pub(crate) const REDUCTION_WEIGHTS: [u64; COMMITTEE_SIZE] =
@@ -175,6 +175,12 @@ impl Dealer {
         extract_random(shares.each_ref().map(Vec::as_slice), &mut random);
         random.truncate(count);
         random
+    }
+
+    /// Returns fresh words that only this party knows.
+    pub fn generate_private_seed(&mut self) -> Vec<Element> {
+        self.round += 1;
+        expand_seed(&self.private_seed, self.round, SEED_WORD_COUNT)
     }
 
     /// Adds to each of `terms` this seat's term of a random sum of 7 that is zero, without a round.

@@ -23,12 +23,13 @@ mod share;
 pub mod testing;
 mod wide;
 
+pub use arithmetic::ZeroTest;
 pub use circuits::authenticators::{
-    AuthenticatedSum, create_authenticators, verify_authenticators,
+    AuthenticatedSum, create_authenticators, prepare_authenticator_tests, verify_authenticators,
 };
 pub use circuits::daily::{
-    INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, compute_breaches, evaluate_exposure,
-    evaluate_integer_equalities, open_exposures,
+    INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, evaluate_exposure, evaluate_integer_equalities,
+    prepare_exposure_tests,
 };
 pub use circuits::limit::{LimitInput, LimitTable, evaluate_limit};
 pub use circuits::sanctions::{ScreeningList, evaluate_sanctions};

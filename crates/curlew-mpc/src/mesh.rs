@@ -47,6 +47,9 @@ pub enum Abort {
     /// The seats received different values from one king.
     #[error("the seats received different values from one king")]
     InconsistentAnnouncement,
+    /// A seat's part of a coin does not match its commitment.
+    #[error("a seat's part of a coin does not match its commitment")]
+    InvalidCoin,
     /// A product is wrong, or the shares of an input do not lie on one cubic.
     #[error("the multiplication check failed")]
     FailedCheck,

@@ -36,11 +36,28 @@ impl<E: Exchange> Session<E> {
         committees: &[[E::Peer; COMMITTEE_SIZE]],
         randomness: &Secret,
     ) -> Result<Self, CommitteeError> {
+        let mut session = Self::start_unkeyed(exchange, own_peer, committees, randomness).await?;
+        session.generate_mac_keys().await;
+        Ok(session)
+    }
+
+    /// The first round of [`Self::start`], which suffices for [`evaluate_exposure`](crate::evaluate_exposure).
+    /// The methods that create a [`Share`] panic until [`Self::generate_mac_keys`] is called.
+    pub async fn start_unkeyed(
+        exchange: E,
+        own_peer: E::Peer,
+        committees: &[[E::Peer; COMMITTEE_SIZE]],
+        randomness: &Secret,
+    ) -> Result<Self, CommitteeError> {
         let mut mesh = Mesh::new(exchange, own_peer, committees)?;
         let dealer = Dealer::exchange_seeds(&mut mesh, randomness).await;
-        let mut session = Self { mesh, dealer, mac_keys: Vec::new(), check_sums: None };
-        session.mac_keys = session.generate_random(|_| 1).await.items().to_vec();
-        Ok(session)
+        Ok(Self { mesh, dealer, mac_keys: Vec::new(), check_sums: None })
+    }
+
+    /// The second round of [`Self::start`].
+    pub async fn generate_mac_keys(&mut self) {
+        assert!(self.mac_keys.is_empty(), "the session already has mac_keys");
+        self.mac_keys = self.generate_random(|_| 1).await.items().to_vec();
     }
 
     /// The number of lanes.

@@ -139,10 +139,9 @@ fn position_with_an_honest_vote_is_not_refused() {
     assert_eq!(run_replicated_seed(120449).violations, []);
 }
 
-/// One auditor corrupts its rows and 3 ledger nodes lie. The first checkpoint takes 8 attempts.
+/// One auditor corrupts its rows and 3 ledger nodes lie.
 #[test]
-#[should_panic(expected = "TimelyExposure")]
-fn known_issue_breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
+fn breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
     assert_eq!(run_seed(9640, None).violations, []);
 }
 

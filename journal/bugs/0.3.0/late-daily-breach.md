@@ -38,7 +38,9 @@ copies, with up to 73 s. With them all take 38 to 47 s.
 The members also run the remaining rounds of a step after a peer is silent. Cancelling those saved about 3 s, but a liar that withholds from one member then failed
 4 attempts instead of 1 in `firm_that_withheld_from_one_member_is_not_on_the_next_committees`, so that was undone.
 
-## Open
+## Open in 0.3.0
+
+[Fewer rounds](../../checkpoint-rounds.md) have since changed the figures below.
 
 With outliers of 3 s a computation still takes about 20 s or more. A breach just after the start of a checkpoint waits for two:
 

@@ -3,22 +3,46 @@
 //! Three lying firms pass the runs with any error in a total, and its verdict would then compare the
 //! total with a threshold of their choice. Only a member knows the key of its own totals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use curlew_crypto::{Element, Extension};
 use curlew_messages::maintenance::checkpoint::FlowCount;
-use curlew_mpc::{Abort, AuthenticatedSum, Exchange, Lanes, Session, verify_authenticators};
+use curlew_mpc::{
+    Abort, AuthenticatedSum, Exchange, Lanes, Session, ZeroTest, prepare_authenticator_tests,
+};
 
 use super::dealing::{Words, create_zeros};
 use super::layout::Layout;
 
-/// Returns whether the authenticators match, for each slot that a subject of the plan owns. If they do
-/// not, its member has cheated, or more firms have lied than the bounds allow.
-pub(super) async fn authenticate_slots<E: Exchange>(
+/// The secret results of the check, for each slot that a subject of the plan owns.
+pub(super) struct AuthenticatorTests {
+    /// The slot of each of `tests`.
+    slots: Vec<usize>,
+    tests: Lanes<ZeroTest>,
+}
+
+impl AuthenticatorTests {
+    /// Returns the slots with an authenticator that does not match. Their members have cheated, or more
+    /// firms have lied than the bounds allow.
+    pub(super) async fn open_mismatches<E: Exchange>(
+        self,
+        session: &mut Session<E>,
+    ) -> Result<BTreeSet<usize>, Abort> {
+        if self.slots.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let results = session.open_zero_tests(&self.tests).await;
+        let results = self.slots.into_iter().zip(results.get_lane(0)?);
+        Ok(results.filter(|(_, matches)| !**matches).map(|(slot, _)| slot).collect())
+    }
+}
+
+/// Tests the authenticators. It reveals nothing, so `shares` need not be verified yet.
+pub(super) async fn test_authenticators<E: Exchange>(
     session: &mut Session<E>,
     layout: &Layout<'_>,
     shares: &[Extension],
-) -> Result<BTreeMap<usize, bool>, Abort> {
+) -> AuthenticatorTests {
     let plan = layout.plan;
     let payment_slots = plan
         .list_subjects()
@@ -35,16 +59,13 @@ pub(super) async fn authenticate_slots<E: Exchange>(
     let sums = Vec::from_iter(sums.iter().map(|&(ref words, authenticator, vector_count)| {
         AuthenticatedSum { words, authenticator, vector_count }
     }));
-    let Some(max_word_count) = sums.iter().map(|sum| sum.words.len()).max() else {
-        return Ok(BTreeMap::new());
+    let tests = match sums.iter().map(|sum| sum.words.len()).max() {
+        Some(max_word_count) => {
+            prepare_authenticator_tests(session, &Lanes::from_single(sums), max_word_count).await
+        }
+        None => Lanes::from_single(Vec::new()),
     };
-    let sums = Lanes::from_single(sums);
-    let results = verify_authenticators(session, &sums, max_word_count).await;
-    let mut matches_by_slot = BTreeMap::new();
-    for (slot, &matches) in slots.into_iter().zip(results.get_lane(0)?) {
-        *matches_by_slot.entry(slot).or_insert(true) &= matches;
-    }
-    Ok(matches_by_slot)
+    AuthenticatorTests { slots, tests }
 }
 
 /// Rewrites the sum of flows of the widths in `flow_counts` as a sum of the widest ones alone, and

@@ -10,29 +10,34 @@ use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 use curlew_messages::Committee;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::checkpoint::{
-    CheckpointPost, DailyOutcomes, Failure, MEMBER_VECTOR_CURRENCY, Start,
-};
-use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::checkpoint::{CheckpointPost, DailyOutcomes, Failure, Start};
 use curlew_mpc::Session;
-use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
 use futures::channel::oneshot;
-use futures::future::try_join;
+use futures::future::try_join4;
 
+use super::authentication::test_authenticators;
 use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
 use super::delays::{BudgetedExchange, DelayBudget};
 use super::layout::Layout;
-use super::member_vectors::tag_member_vectors;
 use super::quorums::Quorums;
-use super::rules::{Totals, compare_totals};
+use super::rows::{create_rows, tag_contents};
+use super::rules::{Totals, compare_totals, open_unverified_counts};
 use super::verification::{Contribution, Fault, check_degrees, check_runs};
-use super::{FIRST_MPC_ROUND, FIRST_PARALLEL_ROUND, RUN_ROUND, SUM_ROUND};
+use super::{RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
-use crate::totals_tags::tag_rows;
-use crate::vault::{Provenance, Row, RowInfo};
+use crate::vault::Row;
+
+/// The indices of the sessions that run side by side. On slow links the time of a checkpoint is its number of
+/// sequential rounds, so a session waits for another one only before it opens a result.
+const RUNS: usize = 0;
+const AUTHENTICATORS: usize = 1;
+const COMPARISONS: usize = 2;
+const TAGS: usize = 3;
+/// By session, its first round. Bits 28 to 30 of a round mark pings, acknowledgements and delay notices.
+const FIRST_ROUNDS: [u32; 4] = [RUN_ROUND + 1, 1 << 26, 1 << 31, 1 << 27];
 
 pub(super) struct Member<'a> {
     pub(super) job: &'a Job,
@@ -131,109 +136,73 @@ impl Member<'_> {
         // Without a spare participant, the next attempt would have the same committee.
         let has_spare = self.participants.len() > COMMITTEE_SIZE;
         let budget_ms = if has_spare { self.start.delay_budget_ms } else { u64::MAX };
-        let budget = &DelayBudget::new(&members, budget_ms);
-        let start_session = async |first_round| {
+        let budget = &DelayBudget::new(&members, budget_ms, FIRST_ROUNDS.len());
+        let start_session = async |index: usize| {
             let sender = self.pacer.create_sender();
             let exchange =
-                JobExchange::new(job, first_round, self.start.receive_timeout_ms, sender);
-            let exchange = BudgetedExchange::new(exchange, budget, job.auditor);
-            (Session::start(exchange, job.auditor, &[members], &job.generate_secret()).await)
-                .expect("a committee has 7 auditors, and this one has a seat")
+                JobExchange::new(job, FIRST_ROUNDS[index], self.start.receive_timeout_ms, sender);
+            let exchange = BudgetedExchange::new(exchange, budget, index, job.auditor);
+            let randomness = job.generate_secret();
+            let mut session =
+                Session::start_unkeyed(exchange, job.auditor, &[members], &randomness)
+                    .await
+                    .expect("a committee has 7 auditors, and this one has a seat");
+            if index != COMPARISONS {
+                session.generate_mac_keys().await;
+            }
+            session
         };
-        let (mut first_session, mut second_session) = (None, None);
-        let missing_counts =
-            self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
-        // On slow links the time of a checkpoint is its number of rounds, so the comparisons have a session of
-        // their own. It opens no verdict until the first one has verified the totals.
+        let mut sessions = FIRST_ROUNDS.map(|_| None);
+        let [run_session, authenticator_session, comparison_session, tag_session] = &mut sessions;
+        let (counts_sender, counts_receiver) = oneshot::channel();
         let (totals_sender, totals_receiver) = oneshot::channel();
-        let first_sequence = async {
-            let session = first_session.insert(start_session(FIRST_MPC_ROUND).await);
+        let runs = async {
+            let session = run_session.insert(start_session(RUNS).await);
             check_degrees(session, members, contributions).await?;
+            let missing_counts =
+                self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
             check_runs(session, self.quorums, contributions, missing_counts).await?;
             let claims = contributions.iter().map(|(&dealer, it)| (dealer, &it.claim));
             if !has_claims_for_all_rows(&job.network, &self.start.inputs, claims) {
                 return Err(Fault::Failed(Failure::MissingRows));
             }
-            let totals = Rc::new(Totals::check(session, self.layout, shares).await?);
-            let _ = totals_sender.send(totals.clone());
-            let remaining_steps = async {
-                let vectors = tag_member_vectors(session, &totals).await;
-                let conservations = totals.evaluate_conservations(session).await;
-                let mut rows = self.create_rows(&totals, &vectors?);
-                tag_rows(session, &mut rows).await?;
-                conservations.map(|conservations| (rows, conservations))
-            };
-            Ok(remaining_steps.await)
+            let _ = counts_sender.send(open_unverified_counts(session, self.layout, shares).await?);
+            Ok(())
         };
-        let second_sequence = async {
-            let session = second_session.insert(start_session(FIRST_PARALLEL_ROUND).await);
+        let conservations = async {
+            let session = authenticator_session.insert(start_session(AUTHENTICATORS).await);
+            let tests = test_authenticators(session, self.layout, shares).await;
+            let counts = counts_receiver.await.map_err(|_| Fault::Aborted)?;
+            budget.inherit_excess(AUTHENTICATORS, RUNS);
+            let mismatches = tests.open_mismatches(session).await?;
+            let totals = Rc::new(Totals::new(self.layout, shares, &counts, mismatches));
+            let _ = totals_sender.send(totals.clone());
+            Ok(totals.evaluate_conservations(session).await)
+        };
+        let exposures = async {
+            let session = comparison_session.insert(start_session(COMPARISONS).await);
             let breaches = compare_totals(session, self.layout, shares, &policy).await;
             let totals = totals_receiver.await.map_err(|_| Fault::Aborted)?;
-            budget.propagate_first_excess();
+            budget.inherit_excess(COMPARISONS, AUTHENTICATORS);
             Ok((totals.evaluate_exposures(session, &breaches).await, totals))
         };
+        let contents = async {
+            let session = tag_session.insert(start_session(TAGS).await);
+            Ok(tag_contents(session, self.layout, shares).await)
+        };
         let result = async {
-            // Tasks have no waker, so the receiver of the totals must be polled after their sender.
-            let (first_result, (exposures, totals)) =
-                try_join(first_sequence, second_sequence).await?;
-            let (rows, conservations) = first_result?;
-            Ok((rows, totals.create_outcomes(exposures?, conservations)))
+            // Tasks have no waker, so each receiver must be polled after its sender.
+            let ((), conservations, (exposures, totals), contents) =
+                try_join4(runs, conservations, exposures, contents).await?;
+            let rows = create_rows(contents?, &totals, self.start, self.committee, self.generation);
+            Ok((rows, totals.create_outcomes(exposures?, conservations?)))
         };
         let result = budget.run_computation(result).await.map_err(Failure::Aborted)?;
-        let sessions = first_session.iter().chain(&second_session);
-        let silent: BTreeSet<_> = sessions.flat_map(Session::get_silent_peers).collect();
+        let silent: BTreeSet<_> =
+            sessions.iter().flatten().flat_map(Session::get_silent_peers).collect();
         result.map_err(|fault| match fault {
             Fault::Aborted => Failure::Aborted(silent.into_iter().collect()),
             Fault::Failed(failure) => failure,
         })
-    }
-
-    /// Returns a row for each total that a later checkpoint can need.
-    fn create_rows(&self, totals: &Totals<'_>, tagged_vectors: &[Words]) -> Vec<Row> {
-        let plan = &self.start.plan;
-        let payments = plan.payments.iter().map(|&group| {
-            (Some(group.date) != plan.closed_date).then_some((group, TransactionKind::Payment))
-        });
-        let statements = plan.statements.iter().map(|(id, _)| {
-            let part = StatementPart::OpeningLow;
-            (id.group, TransactionKind::Statement { revision: id.revision, part })
-        });
-        let vectors = plan.list_member_vectors().map(|(fixed, member)| {
-            let group = Group { date: fixed.date, currency: MEMBER_VECTOR_CURRENCY, member };
-            (group, TransactionKind::Payment)
-        });
-        let slots = (1..self.layout.slot_count()).map(|slot| {
-            let shares = self.layout.get_elements(totals.shares, slot);
-            (shares, totals.is_unverified[slot], totals.provenances[slot])
-        });
-        let contents = slots.chain(
-            tagged_vectors
-                .iter()
-                .map(|words| (Extension::from_words(words), false, Provenance::Original)),
-        );
-        let subjects = payments.chain(statements.chain(vectors).map(Some));
-        let kept =
-            subjects.zip(contents).filter_map(|(subject, content)| Some((subject?, content)));
-        let create_row = |(position, ((group, kind), (shares, is_unverified, provenance))): (
-            _,
-            (_, (&[_], _, _)),
-        )| {
-            let Group { date: settlement_date, currency, member } = group;
-            let info = RowInfo {
-                position,
-                member,
-                terms: PublicTerms { kind, currency, settlement_date, size_class: SizeClass::Two },
-                policy_version: plan.policy.version,
-                outcome: Outcome::PASS,
-                generation: self.generation,
-                committee: self.committee,
-                holders: Seat::ALL.into_iter().collect(),
-                provenance,
-                is_unverified,
-            };
-
-            Row { info, record: Vec::new(), flow: shares.to_vec() }
-        };
-        (self.start.first_total..).zip(kept).map(create_row).collect()
     }
 }

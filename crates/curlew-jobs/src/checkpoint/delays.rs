@@ -35,7 +35,6 @@ type Reports = BTreeMap<AuditorId, Report>;
 
 /// The delay that one member may add to the computation of an attempt.
 pub(super) struct DelayBudget {
-    members: Vec<AuditorId>,
     budget_ms: i64,
     /// By session and member, the delays that involve the member minus its credit for the others.
     /// Uniform latency causes no delay, and uniform jitter lowers this on average.
@@ -44,10 +43,11 @@ pub(super) struct DelayBudget {
 }
 
 impl DelayBudget {
-    pub(super) fn new(members: &[AuditorId], budget_ms: u64) -> Self {
-        let (members, excess_ms) = (members.to_vec(), RefCell::default());
+    /// Each of `session_count` sessions has its own excess, because one slow link delays all at the same time.
+    pub(super) fn new(members: &[AuditorId], budget_ms: u64, session_count: usize) -> Self {
+        let excess_ms = vec![members.iter().map(|&member| (member, 0)).collect(); session_count];
         let budget_ms = budget_ms.try_into().unwrap_or(i64::MAX);
-        Self { members, budget_ms, excess_ms, has_outlier: Cell::new(false) }
+        Self { budget_ms, excess_ms: excess_ms.into(), has_outlier: Cell::new(false) }
     }
 
     /// Returns the output of `computation`, or cancels it once the budget is exceeded and returns the
@@ -67,20 +67,14 @@ impl DelayBudget {
         .await
     }
 
-    /// Returns the index of a new session. It has its own excess, because one slow link delays both at the same time.
-    fn add_session(&self) -> usize {
+    /// Raises the excess of the session `waiting_index` to that of `awaited_index`, for which it has waited. A
+    /// liar could otherwise use up the budget in one after the other.
+    pub(super) fn inherit_excess(&self, waiting_index: usize, awaited_index: usize) {
         let sessions = &mut *self.excess_ms.borrow_mut();
-        sessions.push(self.members.iter().map(|&member| (member, 0)).collect());
-        sessions.len() - 1
-    }
-
-    /// Raises each later session's excess to that of the first, for which it has waited. A liar could otherwise
-    /// use up the budget in one after the other.
-    pub(super) fn propagate_first_excess(&self) {
-        let sessions = &mut *self.excess_ms.borrow_mut();
-        let Some((first, later)) = sessions.split_first_mut() else { return };
-        for (member, excess_ms) in later.iter_mut().flatten() {
-            *excess_ms = first[member].max(*excess_ms);
+        let [waiting, awaited] =
+            sessions.get_disjoint_mut([waiting_index, awaited_index]).expect("two session indices");
+        for (member, excess_ms) in waiting {
+            *excess_ms = awaited[member].max(*excess_ms);
         }
     }
 
@@ -153,15 +147,10 @@ impl<'a> BudgetedExchange<'a> {
     pub(super) fn new(
         exchange: JobExchange<'a>,
         budget: &'a DelayBudget,
+        session_index: usize,
         auditor: AuditorId,
     ) -> Self {
-        Self {
-            exchange,
-            budget,
-            session_index: budget.add_session(),
-            auditor,
-            previous_reports: Reports::new(),
-        }
+        Self { exchange, budget, session_index, auditor, previous_reports: Reports::new() }
     }
 }
 
@@ -210,8 +199,8 @@ mod tests {
     /// Member 0 lies. For `round_count` rounds it repeats the two `choices`, each of which selects its
     /// victims and its report. Returns its excess and the time that the slowest honest member has lost.
     fn simulate_liar(choices: [(u16, Straggler); 2], round_count: usize) -> (i64, i64) {
-        let budget = DelayBudget::new(&Vec::from_iter((0..7).map(AuditorId)), u64::MAX);
-        let session_index = budget.add_session();
+        let budget = DelayBudget::new(&Vec::from_iter((0..7).map(AuditorId)), u64::MAX, 1);
+        let session_index = 0;
         let (mut send_times_ms, mut previous_reports) = ([0u16; 7], Reports::new());
         for (victim_mask, report) in choices.into_iter().cycle().take(round_count) {
             let mut reports = BTreeMap::from([(AuditorId(0), report)]);

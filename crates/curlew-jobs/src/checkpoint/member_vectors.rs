@@ -12,18 +12,19 @@ use curlew_mpc::{Abort, Exchange, Session, create_authenticators};
 use curlew_rules::MemberId;
 
 use super::dealing::{Words, create_zeros};
-use super::rules::Totals;
+use super::layout::Layout;
 use crate::JobRunnerOutput;
 use crate::vault::{Columns, RowInfo, Vault};
 
 /// Returns the shares of each member's vector that the plan tags, with a new authenticator.
 pub(super) async fn tag_member_vectors<E: Exchange>(
     session: &mut Session<E>,
-    totals: &Totals<'_>,
+    layout: &Layout<'_>,
+    shares: &[Extension],
 ) -> Result<Vec<Words>, Abort> {
-    let Some(fixed) = &totals.layout.plan.tagged_totals else { return Ok(Vec::new()) };
+    let Some(fixed) = &layout.plan.tagged_totals else { return Ok(Vec::new()) };
     let mut vectors: Vec<_> =
-        fixed.list_members().map(|member| collect_entries(totals, fixed, member)).collect();
+        fixed.list_members().map(|member| collect_entries(layout, shares, fixed, member)).collect();
     let entries: Vec<_> = vectors.iter().map(|words| &words[..words.len() - 2]).collect();
     let authenticators = create_authenticators(session, &entries).await?;
     for (words, authenticator) in vectors.iter_mut().zip(authenticators) {
@@ -36,14 +37,18 @@ pub(super) async fn tag_member_vectors<E: Exchange>(
 ///
 /// The totals of an unauthenticated sender count as they are. Leaving them out would be an error of the
 /// secret amount, and exactly its receivers would fail. An error that liars add is known to them.
-fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -> Words {
-    let (layout, mut words) = (totals.layout, create_zeros(fixed.count_elements(member)));
+fn collect_entries(
+    layout: &Layout<'_>,
+    shares: &[Extension],
+    fixed: &FixedTotals,
+    member: MemberId,
+) -> Words {
+    let mut words = create_zeros(fixed.count_elements(member));
     let entries = Extension::from_words_mut(&mut words).iter_mut();
     for (entry, (sender, receiver)) in entries.zip(fixed.list_entries(member)) {
         if !sender.is_written_off
             && let Some(slot) = layout.find_payment_slot(fixed.get_group(sender))
-            && let Some(&total) =
-                layout.get_totals(totals.shares, slot).get(usize::from(receiver.0))
+            && let Some(&total) = layout.get_totals(shares, slot).get(usize::from(receiver.0))
         {
             *entry = total;
         }

@@ -13,6 +13,7 @@ mod fold;
 mod layout;
 mod member_vectors;
 mod quorums;
+mod rows;
 mod rules;
 mod verification;
 
@@ -37,8 +38,6 @@ use crate::vault::Change;
 
 const SUM_ROUND: u32 = 0;
 const RUN_ROUND: u32 = 1;
-const FIRST_MPC_ROUND: u32 = 2;
-const FIRST_PARALLEL_ROUND: u32 = 1 << 31;
 
 /// Returns what a stored checkpoint changes in every vault.
 pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {

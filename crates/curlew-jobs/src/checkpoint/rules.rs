@@ -9,20 +9,19 @@ use curlew_messages::maintenance::checkpoint::{
 };
 use curlew_messages::maintenance::day::Group;
 use curlew_mpc::{
-    Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, compute_breaches,
-    evaluate_integer_equalities, open_exposures,
+    Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, ZeroTest, evaluate_integer_equalities,
+    prepare_exposure_tests,
 };
 use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
 
-use super::authentication::authenticate_slots;
 use super::layout::Layout;
 use crate::vault::Provenance;
 
 /// Shares of the radix-2^24 digits of an integer, which may be negative or exceed the radix.
 type Digits = [Element; INTEGER_LIMB_COUNT];
 
-/// By slot, the secret result of [`compute_breaches`].
-type Breaches = BTreeMap<usize, [Element; 2]>;
+/// By slot, the secret result of [`prepare_exposure_tests`].
+type Breaches = BTreeMap<usize, ZeroTest>;
 
 /// Compares the totals of the plan's subjects with their limits. It reveals nothing, so `shares` need not be
 /// verified yet.
@@ -42,17 +41,26 @@ pub(super) async fn compare_totals<E: Exchange>(
         // payment have received nothing.
         totals.resize(limits.len(), Extension::ZERO);
     }
-    if slots.is_empty() {
-        return Breaches::new();
-    }
-    let breaches = compute_breaches(session, &totals, &limits, policy.member_count()).await;
+    let breaches = prepare_exposure_tests(session, &totals, &limits, policy.member_count()).await;
     slots.into_iter().zip(breaches).collect()
 }
 
-/// One committee member's shares of the vector.
+/// Opens by slot the counts of its unverified rows, which follow from public events.
+pub(super) async fn open_unverified_counts<E: Exchange>(
+    session: &mut Session<E>,
+    layout: &Layout<'_>,
+    shares: &[Extension],
+) -> Result<Vec<Extension>, Abort> {
+    let counts = (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)]);
+    let counts = counts.flat_map(|count| [count.real, count.imaginary]);
+    let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
+    Ok([&[Extension::ZERO], Extension::from_words(counts.get_lane(0)?)].concat())
+}
+
+/// One committee member's shares of the verified vector.
 pub(super) struct Totals<'a> {
-    pub(super) layout: &'a Layout<'a>,
-    pub(super) shares: &'a [Extension],
+    layout: &'a Layout<'a>,
+    shares: &'a [Extension],
     /// By slot, whether one of its rows is unverified.
     pub(super) is_unverified: Vec<bool>,
     /// By slot, the provenance of the row that stores it.
@@ -62,28 +70,20 @@ pub(super) struct Totals<'a> {
 }
 
 impl<'a> Totals<'a> {
-    /// Opens the counts of unverified rows, which follow from public events, and checks the
-    /// authenticators.
-    pub(super) async fn check<E: Exchange>(
-        session: &mut Session<E>,
+    /// `counts` are those of [`open_unverified_counts`].
+    pub(super) fn new(
         layout: &'a Layout<'a>,
         shares: &'a [Extension],
-    ) -> Result<Self, Abort> {
-        let counts = (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)]);
-        let counts = counts.flat_map(|count| [count.real, count.imaginary]);
-        let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
-        let counts = [&[Extension::ZERO], Extension::from_words(counts.get_lane(0)?)].concat();
+        counts: &[Extension],
+        unauthenticated_slots: BTreeSet<usize>,
+    ) -> Self {
         let is_unverified = counts.iter().map(|count| count.real != Element::ZERO).collect();
         let to_provenance = |count: &Extension| match count.imaginary == Element::ZERO {
             true => Provenance::Original,
             false => Provenance::FewHolders,
         };
         let provenances = counts.iter().map(to_provenance).collect();
-        let mut unauthenticated_slots = BTreeSet::new();
-        for (slot, matches) in authenticate_slots(session, layout, shares).await? {
-            unauthenticated_slots.extend((!matches).then_some(slot));
-        }
-        Ok(Self { layout, shares, is_unverified, provenances, unauthenticated_slots })
+        Self { layout, shares, is_unverified, provenances, unauthenticated_slots }
     }
 
     /// Returns the outcome of each subject of the plan, from the results of the two rules.
@@ -170,10 +170,11 @@ impl<'a> Totals<'a> {
         let layout = self.layout;
         let slots = layout.plan.list_subjects().filter_map(|group| self.find_complete_slot(group));
         let breaches = Vec::from_iter(slots.map(|slot| breaches[&slot]));
-        let mut passes = match breaches.is_empty() {
-            true => Vec::new().into_iter(),
-            false => open_exposures(session, &breaches).await?.into_iter(),
-        };
+        let mut passes = Vec::new().into_iter();
+        if !breaches.is_empty() {
+            let results = session.open_zero_tests(&Lanes::from_single(breaches)).await;
+            passes = Vec::from(results.get_lane(0)?).into_iter();
+        }
         let evaluate = |group| {
             layout.find_payment_slot(group).is_none()
                 || self.find_complete_slot(group).is_some() && passes.next() == Some(true)

@@ -29,7 +29,7 @@ type TaggedVector<'a> = (Cow<'a, [Element]>, Extension);
 
 fn list_tagged_vectors(row: &Row) -> Vec<TaggedVector<'_>> {
     if row.info.position >= TOTALS_START {
-        return list_chunks(row).map(Cow::from).zip(row.record.iter().copied()).collect();
+        return list_chunks(&row.flow).map(Cow::from).zip(row.record.iter().copied()).collect();
     }
     let [record, flow] = [&row.record, &row.flow].map(|vector| {
         let (&authenticator, elements) = vector.split_last()?;

@@ -7,7 +7,7 @@
 use bytemuck::Zeroable;
 use curlew_crypto::{Element, Extension};
 
-use crate::{Abort, Exchange, Lanes, Opened, Session, Share};
+use crate::{Abort, Exchange, Lanes, Opened, Session, Share, ZeroTest};
 
 /// One seat's shares of the sum of vectors that their dealer authenticated under one key.
 #[derive(Clone, Copy)]
@@ -53,8 +53,18 @@ pub async fn verify_authenticators<E: Exchange>(
     sums: &Lanes<AuthenticatedSum<'_>>,
     max_word_count: usize,
 ) -> Opened<bool> {
+    let tests = prepare_authenticator_tests(session, sums, max_word_count).await;
+    session.open_zero_tests(&tests).await
+}
+
+/// All rounds of [`verify_authenticators`] but the last. They reveal nothing, whatever the `sums`.
+pub async fn prepare_authenticator_tests<E: Exchange>(
+    session: &mut Session<E>,
+    sums: &Lanes<AuthenticatedSum<'_>>,
+    max_word_count: usize,
+) -> Lanes<ZeroTest> {
     let differences = compute_tag_differences(session, sums, max_word_count).await;
-    session.test_zero(&differences, &differences.map(|_| 1)).await
+    session.prepare_zero_tests(&differences, &differences.map(|_| 1)).await
 }
 
 /// Returns the shares of an authenticator for each of `vectors`, under a fresh secret key, in a session

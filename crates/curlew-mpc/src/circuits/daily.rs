@@ -4,7 +4,7 @@
 use curlew_crypto::{Element, Extension};
 
 use crate::wide::WideLane;
-use crate::{Abort, Exchange, Lanes, MAX_MAGNITUDE_BIT_COUNT, Session};
+use crate::{Abort, Exchange, Lanes, MAX_MAGNITUDE_BIT_COUNT, Session, ZeroTest};
 
 /// Limb `k` has the weight 2^(24 k).
 pub const LIMB_BIT_COUNT: usize = 24;
@@ -33,46 +33,40 @@ pub async fn evaluate_exposure<E: Exchange>(
     limits: &[u64],
     group_length: usize,
 ) -> Result<Vec<bool>, Abort> {
-    let breaches = compute_breaches(session, totals, limits, group_length).await;
-    open_exposures(session, &breaches).await
+    let tests = prepare_exposure_tests(session, totals, limits, group_length).await;
+    session.open_zero_tests(&Lanes::from_single(tests)).await.get_lane(0).map(Vec::from)
 }
 
-/// The part of [`evaluate_exposure`] that opens only uniform values, whatever the `totals`. Returns for each
-/// group two shares, which are both of zero exactly if it passes.
-pub async fn compute_breaches<E: Exchange>(
+/// All rounds of [`evaluate_exposure`] but the last. They open only uniform values, whatever the `totals`.
+/// A group passes exactly if its test is of zeros.
+pub async fn prepare_exposure_tests<E: Exchange>(
     session: &mut Session<E>,
     totals: &[Extension],
     limits: &[u64],
     group_length: usize,
-) -> Vec<[Element; 2]> {
+) -> Vec<ZeroTest> {
     assert_eq!(totals.len(), limits.len(), "lengths of totals and limits");
     assert!(totals.len().is_multiple_of(group_length), "group_length is {group_length}");
+    if totals.is_empty() {
+        return Vec::new();
+    }
     let mut margins = Margins::default();
     for (totals, limits) in totals.chunks(group_length).zip(limits.chunks(group_length)) {
         margins.add_group(totals, limits);
     }
     let Margins { values: mut margins, low_margins, carry_indices } = margins;
-    let mut lane = WideLane::new(session);
+    let mut lane = WideLane::new(session, 2 * totals.len() / group_length);
     // floor((limit - total) / 2^24) has the sign of limit - total, and fits in the field.
     let carries = lane.truncate(&low_margins, LIMB_BIT_COUNT).await;
     carry_indices.into_iter().zip(carries).for_each(|(index, carry)| margins[index] += carry);
     let signs = lane.truncate(&margins, MAX_MAGNITUDE_BIT_COUNT).await;
 
     // The other signs are meaningless if the guard is negative, so they are not added to its sign.
-    let breaches = signs
+    let (sign_sums, guard_signs) = signs
         .chunks(group_length + 1)
-        .map(|signs| [signs[..group_length].iter().copied().sum::<Element>(), signs[group_length]]);
-    breaches.collect()
-}
-
-/// Opens whether each group passes. `breaches` are some results of [`compute_breaches`] in `session`.
-pub async fn open_exposures<E: Exchange>(
-    session: &mut Session<E>,
-    breaches: &[[Element; 2]],
-) -> Result<Vec<bool>, Abort> {
-    let group_lengths = Lanes::from_single(vec![2; breaches.len()]);
-    let breaches = session.authenticate(&Lanes::from_single(breaches.concat())).await;
-    session.test_zero(&breaches, &group_lengths).await.get_lane(0).map(Vec::from)
+        .map(|signs| (signs[..group_length].iter().copied().sum::<Element>(), signs[group_length]))
+        .unzip();
+    lane.prepare_zero_tests(&[sign_sums, guard_signs]).await
 }
 
 /// Shares of values of which one is negative exactly if a total of its group exceeds its limit.

@@ -7,52 +7,46 @@
 //! r, the next claim is `<f(r), g(r)> = h(r)`. If a claim is false, so is the next one, unless r is
 //! one of 2k - 1 elements of the extension field.
 
+use std::rc::Rc;
+
 use curlew_crypto::vector::{add_scaled, dot};
-use curlew_crypto::{Element, Extension, Hasher};
+use curlew_crypto::{Element, Extension, Secret};
 
-use super::{LANE, WideLane};
-use crate::dealing::{SEED_WORD_COUNT, derive_seed, expand_seed};
-use crate::{Abort, Exchange, Field, Lanes};
+use super::{Column, InnerProduct, LANE, WideLane};
+use crate::dealing::expand_seed;
+use crate::{Abort, Exchange, Field};
 
-/// A level takes about k times its length in multiplications, and 3 rounds. Its k is this budget
+/// A level takes about k times its length in multiplications, and 2 rounds. Its k is this budget
 /// divided by its length, within the two bounds.
 const LEVEL_MULTIPLICATION_COUNT: usize = 1 << 20;
 const MIN_BLOCK_COUNT: usize = 4;
 const MAX_BLOCK_COUNT: usize = 64;
 
-/// The number of coefficients that are expanded at a time.
-const COEFFICIENT_CHUNK_LENGTH: usize = 1 << 12;
-
-/// Shares for which each `left[j] * right[j]` should equal `products[j]`, in this order.
-pub(super) type Triples<'a> = [&'a [Element]; 3];
+/// Random multiplications fill the last element of both vectors, and the word before it if their length
+/// is odd. The operands of the last claim are therefore uniform.
+pub(super) const MAX_MASK_COUNT: usize = Extension::WORD_COUNT + 1;
 
 impl<E: Exchange> WideLane<'_, E> {
-    /// Aborts the lane unless all `triples` are right. A wrong one passes with probability 2^-60.
-    /// It takes 7 rounds, 2 after announcements, and 3 for each level; 1 million products have 5.
-    pub(super) async fn verify(&mut self, triples: &[Triples<'_>]) {
-        self.compare_announcements().await;
-        // Random multiplications fill the last element of both vectors, so the operands of the last
-        // claim are uniform.
-        let count: usize = triples.iter().map(|[left, ..]| left.len()).sum();
-        let mask_count = Extension::WORD_COUNT + count % Extension::WORD_COUNT;
-        let random = self.generate_random(SEED_WORD_COUNT + 2 * mask_count).await;
-        let (coins, masks) = random.split_at(SEED_WORD_COUNT);
-        let (left_masks, right_masks) = masks.split_at(mask_count);
-        let mask_products = self.multiply(left_masks, right_masks).await;
-        let coins = self.open_shares(coins.to_vec()).await;
+    /// Aborts the lane unless all unchecked products are right. A wrong one passes with probability 2^-60.
+    /// It takes 2 rounds, and 2 for each level; 1 million products have 5.
+    pub(super) async fn verify(&mut self) {
+        let seed = self.generate_coin().await;
+        let mut claim = Claim::default();
+        claim.add_products(&std::mem::take(&mut self.unchecked), &seed, 1);
+        let mask_count = Extension::WORD_COUNT + claim.left.len() % Extension::WORD_COUNT;
+        let masks = self.check_masks.pop().expect("each preprocessing has masks for 2 checks");
+        let [left, right, result] = masks.map(|words| Column::from(&words[..mask_count]));
+        claim.add_products(&[InnerProduct { terms: vec![[left, right]], result }], &seed, 0);
 
-        let triples = [triples, &[[left_masks, right_masks, &mask_products]]].concat();
-        let (mut left, real) = apply_coefficients(&triples, &coins);
-        let mut right = Vec::from_iter(triples.iter().map(|&[_, right, _]| right)).concat();
-        let mut left = Extension::from_words_mut(&mut left);
-        let mut right = Extension::from_words_mut(&mut right);
+        let mut left = Extension::from_words_mut(&mut claim.left);
+        let mut right = Extension::from_words_mut(&mut claim.right);
         // With one operand conjugated, the real word of the inner product is that of the words.
         right.iter_mut().for_each(|element| element.imaginary = -element.imaginary);
-        let (imaginary, _) = self.reduce_degree(vec![dot(left, right).imaginary], 0).await;
-        let mut product = Extension::new(real, imaginary[0]);
-        while left.len() > 1 {
+        let mut product = Extension::from(claim.sum);
+        let mut imaginary = Some(dot(left, right).imaginary);
+        while left.len() > 1 || imaginary.is_some() {
             let length;
-            (length, product) = self.compress_claim(left, right, product).await;
+            (length, product) = self.compress_claim(left, right, product, imaginary.take()).await;
             (left, right) = (&mut left[..length], &mut right[..length]);
         }
         let claim = Extension::as_words(&[left[0], right[0], product]).to_vec();
@@ -63,25 +57,15 @@ impl<E: Exchange> WideLane<'_, E> {
         }
     }
 
-    /// Aborts the lane unless all seats have the same announcements. With different factors for one
-    /// root, a king could otherwise make a valid bit that it knows.
-    async fn compare_announcements(&mut self) {
-        let Some(digest) = self.announcements.take().map(Hasher::finish) else { return };
-        let words = digest.0.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
-        let words = Lanes::from_single(words.map(Element::new).collect());
-        let copies = self.session.broadcast(&words).await.values;
-        if copies.items().iter().any(|copies| copies.iter().any(|&copy| copy != copies[0])) {
-            self.session.mesh.lanes[LANE].record_abort(Abort::InconsistentAnnouncement);
-        }
-    }
-
-    /// Runs one level on the claim `<left, right> = product`. Returns the length of the next claim's
-    /// operands, which replace the start of `left` and `right`, and its product.
+    /// Runs one level on the claim `<left, right> = product`. In the first level, the imaginary word of
+    /// `product` is still the degree-6 share `imaginary`. Returns the length of the next claim's operands,
+    /// which replace the start of `left` and `right`, and its product.
     async fn compress_claim(
         &mut self,
         left: &mut [Extension],
         right: &mut [Extension],
-        product: Extension,
+        mut product: Extension,
+        imaginary: Option<Element>,
     ) -> (usize, Extension) {
         let max_block_count =
             (LEVEL_MULTIPLICATION_COUNT / left.len()).clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);
@@ -97,9 +81,13 @@ impl<E: Exchange> WideLane<'_, E> {
             }
         }
         coefficients.remove(middle);
-        let words = Extension::as_words(&coefficients).to_vec();
-        let (words, coin) = self.reduce_degree(words, Extension::WORD_COUNT).await;
-        let coin = Extension::from_words(&self.open_shares(coin).await)[0];
+        let words = [Extension::as_words(&coefficients), imaginary.as_slice()].concat();
+        let mut words = self.reduce_degree(words).await;
+        if imaginary.is_some() {
+            product.imaginary = words.pop().expect("it follows the coefficients");
+        }
+        let coin = expand_seed(&self.generate_coin().await, 0, Extension::WORD_COUNT);
+        let coin = Extension::from_words(&coin)[0];
         let mut coefficients = Extension::from_words(&words).to_vec();
         coefficients.insert(middle, product);
 
@@ -112,22 +100,45 @@ impl<E: Exchange> WideLane<'_, E> {
     }
 }
 
-/// Scales each of `triples` by a coefficient that `coins` expand to. Returns the left operands and
-/// the sum of the products.
-fn apply_coefficients(triples: &[Triples<'_>], coins: &[Element]) -> (Vec<Element>, Element) {
-    let seed = derive_seed(coins);
-    let mut scaled = Vec::with_capacity(triples.iter().map(|[left, ..]| left.len()).sum());
-    let mut sum = Element::ZERO;
-    let chunks = triples.iter().flat_map(|[left, _, products]| {
-        left.chunks(COEFFICIENT_CHUNK_LENGTH).zip(products.chunks(COEFFICIENT_CHUNK_LENGTH))
-    });
-    for (index, (left, products)) in (0..).zip(chunks) {
-        let coefficients = expand_seed(&seed, index, left.len());
-        let scale = |(&word, &coefficient): (&Element, &Element)| word * coefficient;
-        scaled.extend(left.iter().zip(&coefficients).map(scale));
-        sum += products.iter().zip(&coefficients).map(scale).sum();
+/// Shares for which `<left, right>` should equal `sum`.
+#[derive(Default)]
+struct Claim {
+    left: Vec<Element>,
+    right: Vec<Element>,
+    sum: Element,
+}
+
+impl Claim {
+    /// Appends `products`, with a coefficient for each word of a result. Those of product i are the
+    /// sequence `first_sequence + i` of `seed`. Terms with the same right column share their words.
+    fn add_products(&mut self, products: &[InnerProduct], seed: &Secret, first_sequence: u64) {
+        let mut starts: Vec<(&Column, usize)> = Vec::new();
+        let mut length = self.left.len();
+        for [_, right] in products.iter().flat_map(|product| &product.terms) {
+            if find_start(&starts, right).is_none() {
+                starts.push((right, length));
+                length += right.len();
+            }
+        }
+        self.left.reserve_exact(length + MAX_MASK_COUNT - self.left.len());
+        self.right.reserve_exact(length + MAX_MASK_COUNT - self.right.len());
+        self.left.resize(length, Element::ZERO);
+        starts.iter().for_each(|(right, _)| self.right.extend_from_slice(right));
+        for (sequence, InnerProduct { terms, result }) in (first_sequence..).zip(products) {
+            let coefficients = expand_seed(seed, sequence, result.len());
+            let scale = |(&word, &coefficient): (&Element, &Element)| word * coefficient;
+            self.sum += result.iter().zip(&coefficients).map(scale).sum();
+            for [left, right] in terms {
+                let sums = &mut self.left[find_start(&starts, right).expect("listed above")..];
+                let scaled = left.iter().zip(&coefficients).map(scale);
+                sums.iter_mut().zip(scaled).for_each(|(sum, word)| *sum += word);
+            }
+        }
     }
-    (scaled, sum)
+}
+
+fn find_start(starts: &[(&Column, usize)], column: &Column) -> Option<usize> {
+    starts.iter().find(|(other, _)| Rc::ptr_eq(other, column)).map(|&(_, start)| start)
 }
 
 /// Replaces the first block of `length` `elements` by the sum of `block_i * factor^i`.
@@ -146,7 +157,11 @@ mod tests {
     use curlew_crypto::sharing::extrapolate;
 
     use super::*;
-    use crate::testing::{Messages, run_committee, share_secrets};
+    use crate::dealing::derive_seed;
+    use crate::testing::{COMMITTEE, Messages, run_committee, share_secrets};
+
+    /// The most values of a column in [`run_check`].
+    const COLUMN_LENGTH: usize = 1 << 12;
 
     /// Checks the squares of `values`, of which some are wrong by `errors`.
     fn run_check(
@@ -161,8 +176,14 @@ mod tests {
         run_committee(
             seed,
             async |seat, session| {
-                let triples = [&values[seat][..], &values[seat], &squares[seat]];
-                WideLane::new(session).verify(&[triples]).await;
+                let mut lane = WideLane::new(session, 0);
+                lane.generate_masks(1, 0).await;
+                let columns = values[seat].chunks(COLUMN_LENGTH).map(Column::from);
+                let results = squares[seat].chunks(COLUMN_LENGTH).map(Column::from);
+                lane.unchecked = Vec::from_iter(columns.zip(results).map(|(column, result)| {
+                    InnerProduct { terms: vec![[column.clone(), column]], result }
+                }));
+                lane.verify().await;
                 session.get_abort(LANE)
             },
             intercept,
@@ -197,7 +218,7 @@ mod tests {
 
     #[test]
     fn errors_that_sum_to_zero_fail_the_check() {
-        for index in [1, 2, COEFFICIENT_CHUNK_LENGTH] {
+        for index in [1, 2, COLUMN_LENGTH] {
             let errors = [(0, Element::ONE), (index, -Element::ONE)];
             let aborts = run_check(0, &[Element::ONE; 5_000], &errors, |_, _| ());
             assert_eq!(aborts, [Some(Abort::FailedCheck); 7], "index {index}");
@@ -207,13 +228,16 @@ mod tests {
     #[test]
     fn errors_that_cancel_under_the_coefficients_of_another_session_fail_the_check() {
         const COIN_ROUND: usize = 5;
-        let (ones, mut coins) = ([Element::ONE; 2], Vec::new());
+        let (ones, mut links) = ([Element::ONE; 2], Vec::new());
         run_check(0, &ones, &[], |round, messages| {
-            if round == COIN_ROUND {
-                coins = reconstruct_opened(messages, SEED_WORD_COUNT);
+            for sender in COMMITTEE.into_iter().filter(|_| round == COIN_ROUND) {
+                // A status word, the link and the digest of the announcements.
+                let mut words = [Element::ZERO; 9];
+                packing::unpack(&messages[&(sender, (sender + 1) % 7)], &mut words).unwrap();
+                links.extend_from_slice(&words[1..5]);
             }
         });
-        let (coefficients, _) = apply_coefficients(&[[&ones[..]; 3]], &coins);
+        let coefficients = expand_seed(&derive_seed(&links), 1, 2);
         let errors = [(0, coefficients[1]), (1, -coefficients[0])];
         assert_eq!(run_check(0, &ones, &errors, |_, _| ()), [None; 7]);
         assert_eq!(run_check(1, &ones, &errors, |_, _| ()), [Some(Abort::FailedCheck); 7]);
@@ -222,11 +246,12 @@ mod tests {
     #[test]
     fn each_level_of_each_session_has_another_coin() {
         let draw_coins = async |_, session: &mut _| {
-            let (mut lane, mut coins) = (WideLane::new(session), Vec::new());
+            let (mut lane, mut coins) = (WideLane::new(session, 0), Vec::new());
+            lane.generate_masks(1, 0).await;
             for _ in 0..2 {
                 // A constant is its own share, and these operands fold to the coin.
                 let [mut left, mut right] = [[Extension::ZERO, Extension::ONE]; 2];
-                lane.compress_claim(&mut left, &mut right, Extension::ONE).await;
+                lane.compress_claim(&mut left, &mut right, Extension::ONE, None).await;
                 coins.push(left[0].to_bytes());
             }
             coins

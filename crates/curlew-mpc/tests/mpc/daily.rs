@@ -1,8 +1,10 @@
 //! The daily circuits, with one wide lane.
 
 use curlew_crypto::{Element, Extension};
-use curlew_mpc::testing::{Messages, run_committee, share_secrets};
-use curlew_mpc::{Abort, evaluate_exposure, evaluate_integer_equalities};
+use curlew_mpc::testing::{
+    COMMITTEE, Messages, derive_randomness, run_committee, run_parties, share_secrets,
+};
+use curlew_mpc::{Abort, Session, evaluate_exposure, evaluate_integer_equalities};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,14 +23,14 @@ pub fn run_exposure(
         Vec::from_iter(entries.iter().flat_map(|&(low, high, _)| [low, high].map(Element::new)));
     let limits = Vec::from_iter(entries.iter().map(|entry| entry.2));
     let shares = share_secrets(&limbs, 1);
-    run_committee(
-        2,
-        async |seat, session| {
-            evaluate_exposure(session, Extension::from_words(&shares[seat]), &limits, group_length)
-                .await
-        },
-        intercept,
-    )
+    let run_party = async |seat: usize, exchange| {
+        let randomness = derive_randomness(2, seat);
+        let mut session =
+            Session::start_unkeyed(exchange, seat, &[COMMITTEE], &randomness).await.unwrap();
+        let totals = Extension::from_words(&shares[seat]);
+        evaluate_exposure(&mut session, totals, &limits, group_length).await
+    };
+    run_parties(COMMITTEE.len(), run_party, intercept)
 }
 
 pub fn run_equalities(
@@ -84,6 +86,20 @@ fn exposure_is_exact_at_limits_and_beyond_64_bits() {
     }
     let expected = entries.iter().map(is_within_limit).collect();
     assert_eq!(get_common_result(run_exposure(&entries, 1, deliver_all)), Ok(expected));
+}
+
+#[test]
+fn exposure_is_exact_for_a_margin_in_any_digit_of_few_and_of_many_totals() {
+    // The larger limit also takes a truncation.
+    for limit in [1u64 << 57, 1 << 62] {
+        let totals = (0..57).flat_map(|bit| [limit - (1 << bit), limit, limit + (1 << bit)]);
+        let entries = totals.map(|total| (total % RADIX as u64, total / RADIX as u64, limit));
+        for repetition_count in [1, 4] {
+            let entries = Vec::from_iter(entries.clone()).repeat(repetition_count);
+            let expected = Vec::from_iter(entries.iter().map(is_within_limit));
+            assert_eq!(get_common_result(run_exposure(&entries, 1, deliver_all)), Ok(expected));
+        }
+    }
 }
 
 #[test]

@@ -10,13 +10,17 @@ use crate::attacks::{
 use crate::daily::run_exposure;
 use crate::support::{add_to_word, unpack_message};
 
-/// The rounds in which the kings receive the terms of the mask bits' squares and of their products.
-/// Each is followed by its announcement.
-const KING_ROUNDS: [usize; 2] = [3, 6];
+/// The round in which the kings receive the terms of the mask bits' squares and of their products. Their
+/// announcement follows.
+const KING_ROUND: usize = 2;
+/// An announcement ends with a commitment of this many words.
+const COMMITMENT_WORD_COUNT: usize = 4;
 /// The round of [`run_breach`] in which the total is opened under its mask.
-const MASKED_ROUND: usize = 24;
-/// The rounds in which the digits' relations are merged.
-const MERGE_ROUNDS: std::ops::Range<usize> = MASKED_ROUND + 1..MASKED_ROUND + 6;
+const MASKED_ROUND: usize = 8;
+/// The rounds in which the digits' relations are merged, and that of the zero test's product.
+const MERGE_ROUNDS: std::ops::Range<usize> = MASKED_ROUND + 1..MASKED_ROUND + 7;
+/// The coins of the coefficients and of the only level, in each of the two checks.
+const COIN_ROUNDS: [usize; 4] = [4, 6, 15, 17];
 
 fn run_breach(intercept: Intercept) -> Vec<Result<Vec<bool>, Abort>> {
     run_exposure(&[(6, 0, 5)], 1, intercept)
@@ -83,12 +87,17 @@ fn additive_error_in_any_dealt_word_changes_no_result() {
     }
 }
 
+/// Returns the indices of a square and of a product in a message of [`run_breach`] to or from a king.
+fn list_king_indices(king: usize) -> [usize; 2] {
+    [0, unpack_message(&record_rounds(&[(6, 0, 5)])[KING_ROUND][&(1, king)]).len() - 1]
+}
+
 #[test]
 fn total_is_not_opened_after_a_wrong_term_for_a_king() {
-    for king_round in KING_ROUNDS {
+    for index in list_king_indices(4) {
         assert_aborts_before(MASKED_ROUND, Abort::FailedCheck, &mut |round, messages| {
-            if round == king_round {
-                add_to_word(messages.get_mut(&(0, 4)).unwrap(), 0, Element::ONE);
+            if round == KING_ROUND {
+                add_to_word(messages.get_mut(&(0, 4)).unwrap(), index, Element::ONE);
             }
         });
     }
@@ -96,14 +105,48 @@ fn total_is_not_opened_after_a_wrong_term_for_a_king() {
 
 #[test]
 fn total_is_not_opened_after_a_king_announces_different_values() {
-    for king_round in KING_ROUNDS {
+    let [square_index, product_index] = list_king_indices(0);
+    for index in [square_index, product_index, product_index + COMMITMENT_WORD_COUNT] {
         let reason = Abort::InconsistentAnnouncement;
         assert_aborts_before(MASKED_ROUND, reason, &mut |round, messages| {
-            if round == king_round + 1 {
-                add_to_word(messages.get_mut(&(0, 4)).unwrap(), 0, Element::ONE);
+            if round == KING_ROUND + 1 {
+                add_to_word(messages.get_mut(&(0, 4)).unwrap(), index, Element::ONE);
             }
         });
     }
+}
+
+#[test]
+fn seat_cannot_choose_its_part_of_a_coin() {
+    for coin_round in COIN_ROUNDS {
+        let results = run_breach(&mut |round, messages| {
+            for receiver in (1..COMMITTEE_SIZE).filter(|_| round == coin_round) {
+                add_to_word(messages.get_mut(&(0, receiver)).unwrap(), 1, Element::ONE);
+            }
+        });
+        assert_eq!(results[1..], vec![Err(Abort::InvalidCoin); 6], "round {coin_round}");
+    }
+}
+
+#[test]
+fn neither_total_nor_verdict_is_opened_after_one_seat_gets_a_wrong_part_of_a_coin() {
+    let result_round = record_rounds(&[(6, 0, 5)]).len() - 1;
+    for coin_round in COIN_ROUNDS {
+        let withheld_round = if coin_round < MASKED_ROUND { MASKED_ROUND } else { result_round };
+        let results = run_breach(&mut |round, messages| {
+            if round == coin_round {
+                add_to_word(messages.get_mut(&(0, 4)).unwrap(), 1, Element::ONE);
+            }
+            assert!(round != withheld_round || is_opening_withheld(messages), "round {round}");
+        });
+        assert!(results.iter().all(Result::is_err), "round {coin_round}");
+    }
+}
+
+#[test]
+fn rounds_are_as_documented() {
+    assert_eq!(record_rounds(&[(6, 0, 5)]).len(), 20);
+    assert_eq!(record_rounds(&[(6, 0, 5); 40]).len(), 24);
 }
 
 #[test]
@@ -120,13 +163,16 @@ fn verdict_is_not_opened_after_an_error_in_a_borrow() {
 
 #[test]
 fn no_coin_is_opened_while_a_message_is_outstanding() {
-    // The last dealing before the coefficients, and those before the coins of the two levels.
-    for (last_round, coin_round) in [(11, 13), (15, 17), (18, 20)] {
+    for coin_round in COIN_ROUNDS {
         let results = run_breach(&mut |round, messages| {
-            if round == last_round {
+            if round + 1 == coin_round {
                 assert!(!messages.remove(&(0, 6)).unwrap().is_empty());
             }
-            assert!(round != coin_round || is_opening_withheld(messages), "round {round}");
+            // The coin depends on the part of every seat.
+            for receiver in (1..6).filter(|_| round == coin_round) {
+                let words = unpack_message(&messages[&(6, receiver)]);
+                assert!(words[1..].iter().all(|&word| word == Element::ZERO), "round {round}");
+            }
         });
         assert!(results.iter().all(Result::is_err));
     }
@@ -139,8 +185,8 @@ fn terms_of_a_square_are_padded() {
         (0..MODULUS.ilog2()).fold(word, |power, _| power * power) == word
     };
     // Without its pad, each term of one seat is a constant times the square of a share.
-    for message in record_rounds(&[(0, 0, 0); 39])[KING_ROUNDS[0]].values() {
-        let terms = unpack_message(message);
+    for message in record_rounds(&[(0, 0, 0); 39])[KING_ROUND].values() {
+        let terms = &unpack_message(message)[..61 * 40 / COMMITTEE_SIZE];
         let square_count = terms.iter().filter(|&&term| is_square(term)).count();
         assert!(square_count.abs_diff(terms.len() / 2) < terms.len() / 6, "{square_count} squares");
     }
@@ -148,8 +194,10 @@ fn terms_of_a_square_are_padded() {
 
 #[test]
 fn announced_products_of_mask_bits_are_masked() {
-    for message in record_rounds(&[(0, 0, 0); 63])[KING_ROUNDS[1] + 1].values() {
-        assert_uniform(&unpack_message(message));
+    for message in record_rounds(&[(0, 0, 0); 63])[KING_ROUND + 1].values() {
+        let words = unpack_message(message);
+        let products = &words[(61 * 64usize).div_ceil(COMMITTEE_SIZE)..];
+        assert_uniform(&products[..products.len() - COMMITMENT_WORD_COUNT]);
     }
 }
 

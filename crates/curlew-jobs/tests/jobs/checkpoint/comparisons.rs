@@ -6,16 +6,16 @@ use std::rc::Rc;
 
 use curlew_messages::genesis::AuditorId;
 
+use super::dealings::FIRST_AUTHENTICATOR_ROUND;
 use super::harness::*;
 
 const LIAR: AuditorId = AuditorId(4);
-/// The rounds of `open_exposures`: 1 of `authenticate` and 7 of `test_zero`.
-const OPENING_ROUND_COUNT: u32 = 8;
+const OPENING_ROUND_COUNT: u32 = 1;
 
 #[test]
 fn comparisons_stop_before_their_opening_while_a_liar_stalls_a_check() {
     // These rounds are in the checks of the degrees, the runs and the authenticators.
-    for withheld_round in [6, 12, 26] {
+    for withheld_round in [6, 12, FIRST_AUTHENTICATOR_ROUND + 9] {
         let mut harness = Harness::start(create_config(0, 7));
         harness.pay_total(DAILY_LIMIT + 1);
         let last_rounds = Rc::new(RefCell::new(BTreeMap::new()));

@@ -10,6 +10,12 @@ use super::harness::Attempt;
 
 pub const SUM_ROUND: u32 = 0;
 pub const RUN_ROUND: u32 = 1;
+/// The first rounds of the sessions beside the one that checks the runs, which follows [`RUN_ROUND`].
+pub const FIRST_AUTHENTICATOR_ROUND: u32 = 1 << 26;
+pub const FIRST_TAG_ROUND: u32 = 1 << 27;
+pub const FIRST_COMPARISON_ROUND: u32 = 1 << 31;
+/// The first multiplication of the powers of the authenticators' keys.
+pub const POWER_ROUND: u32 = FIRST_AUTHENTICATOR_ROUND + 3;
 /// The index in the vector of the total that `Harness::pay_total` adds to.
 pub const TOTAL_INDEX: usize = 2;
 

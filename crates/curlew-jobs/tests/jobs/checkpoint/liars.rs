@@ -13,7 +13,10 @@ use curlew_messages::maintenance::{Motion, PostBody};
 use curlew_messages::message::JobFragment;
 use curlew_sim::{Config, reconstruct};
 
-use super::dealings::{RUN_ROUND, SUM_ROUND, TOTAL_INDEX, shift_dealing};
+use super::dealings::{
+    FIRST_AUTHENTICATOR_ROUND, FIRST_COMPARISON_ROUND, FIRST_TAG_ROUND, POWER_ROUND, RUN_ROUND,
+    SUM_ROUND, TOTAL_INDEX, shift_dealing,
+};
 use super::delays::REPORT_BYTES;
 use super::harness::*;
 use crate::support::crash_auditors;
@@ -136,16 +139,18 @@ fn dealings_that_are_withheld_or_no_cubics_are_detected() {
 
 #[test]
 fn committee_member_that_lies_or_falls_silent_is_replaced() {
-    for round in [3, 6, 9, 30, 40, (1 << 31) + 28] {
+    for round in
+        [3, 6, 9, FIRST_AUTHENTICATOR_ROUND + 13, FIRST_TAG_ROUND + 10, FIRST_COMPARISON_ROUND + 13]
+    {
         assert_liar_is_bypassed(|harness| falsify_round(harness, round, |_, it| flip_bit(it)));
     }
-    assert_liar_is_bypassed(|harness| falsify_round(harness, 20, |seat, _| seat != 2));
+    assert_liar_is_bypassed(|harness| falsify_round(harness, POWER_ROUND, |seat, _| seat != 2));
 }
 
 #[test]
 fn committee_member_that_lies_only_about_conservation_is_replaced() {
-    // Without a statement, the first sequence ends before this round.
-    const ROUND: u32 = 50;
+    // Without a statement, the authenticators' session ends before this round.
+    const ROUND: u32 = FIRST_AUTHENTICATOR_ROUND + 33;
     for edit in [|seat, _: &mut _| seat != 2, |_, fragment: &mut _| flip_bit(fragment)] {
         assert_liar_is_bypassed(|harness| {
             harness.state_balances(&[harness.create_statement(GROUP, 0)]);
@@ -170,7 +175,7 @@ fn firm_that_is_silent_in_the_computation_is_on_one_committee_at_most() {
         let is_liar = |auditor: &AuditorId| auditor.0 < 5;
         harness
             .simulation
-            .set_fragment_filter(move |sender, _, it| !is_liar(&sender) || it.round != 20);
+            .set_fragment_filter(move |sender, _, it| !is_liar(&sender) || it.round != POWER_ROUND);
         assert!(!harness.evaluate_exposure(), "seed {seed}");
         let committees = harness.list_attempts().into_iter().map(|it| it.list_members());
         assert!(

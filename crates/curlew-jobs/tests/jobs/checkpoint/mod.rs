@@ -17,6 +17,7 @@ mod harness;
 mod liars;
 mod lost_posts;
 mod lost_votes;
+mod many_attempts;
 mod members;
 mod moved_inputs;
 mod omissions;

@@ -10,6 +10,7 @@ use curlew_messages::maintenance::reshare::ResharePost;
 use curlew_messages::maintenance::{Motion, PostBody};
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 
+use super::dealings::POWER_ROUND;
 use super::harness::*;
 use super::liars::flip_bit;
 use crate::support::crash_auditors;
@@ -79,7 +80,7 @@ fn spoil_dealings(harness: &mut Harness, liars: &'static [AuditorId]) {
 /// Makes [`LIAR`] withhold a message on every committee, or change it, which names nobody.
 fn spoil_computations(harness: &mut Harness, is_silent: bool) {
     harness.simulation.set_fragment_filter(move |sender, _, fragment| {
-        sender != LIAR || fragment.round != 20 || !is_silent && flip_bit(fragment)
+        sender != LIAR || fragment.round != POWER_ROUND || !is_silent && flip_bit(fragment)
     });
 }
 

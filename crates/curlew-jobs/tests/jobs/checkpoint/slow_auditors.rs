@@ -41,7 +41,12 @@ fn breach_shows_within_sixty_seconds_if_auditors_wait_300_ms_for_a_core() {
 }
 
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_if_auditors_wait_a_second_for_a_core() {
+fn breach_shows_within_sixty_seconds_if_auditors_wait_a_second_for_a_core() {
     assert_breach_is_timely(100);
+}
+
+#[test]
+#[should_panic(expected = "breach_delay_ms is")]
+fn known_issue_breach_shows_within_sixty_seconds_if_auditors_wait_two_seconds_for_a_core() {
+    assert_breach_is_timely(200);
 }

@@ -47,15 +47,13 @@ fn breach_shows_within_sixty_seconds_despite_a_crash_a_cut_off_and_a_new_policy(
 }
 
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
-    (0..20).for_each(|seed| assert_breach_is_timely(seed, 150));
+fn breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
+    sweep_seeds(&Vec::from_iter(0..20), |seed| assert_breach_is_timely(seed, 150));
 }
 
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkpoint() {
-    for seed in 0..20 {
+fn breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkpoint() {
+    sweep_seeds(&Vec::from_iter(0..20), |seed| {
         let mut harness = start_computation(seed, 150);
         harness.pay_total(24);
         let start_ms = harness.simulation.now_ms();
@@ -65,5 +63,5 @@ fn known_issue_breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkp
         });
         harness.run_for(12_000);
         assert_breach_is_timely_after_crash(&mut harness, start_ms);
-    }
+    });
 }

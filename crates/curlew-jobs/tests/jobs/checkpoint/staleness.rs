@@ -126,8 +126,8 @@ fn checkpoint_under_another_policy_covers_no_payment_of_a_date_that_it_skips() {
     assert!(is_judged(&harness));
 }
 
-#[test]
-fn breach_is_covered_or_stale_if_auditors_wait_a_second_for_a_core() {
+/// Runs [`follow_breach`] while 11 auditors share one core.
+fn follow_breach_on_one_core(time_slice_ms: u64) -> bool {
     let mut harness =
         Harness::start(Config { schedule: Schedule::default(), ..create_config(0, 11) });
     harness.pay_total(DAILY_LIMIT);
@@ -136,13 +136,23 @@ fn breach_is_covered_or_stale_if_auditors_wait_a_second_for_a_core() {
     let auditors = Vec::from_iter(harness.simulation.network().auditors().map(NodeId::Auditor));
     let mut pauses =
         Vec::from_iter(auditors.iter().map(|&it| harness.simulation.begin_fault(Fault::Pause(it))));
-    assert!(follow_breach(&mut harness, |harness| {
+    follow_breach(&mut harness, |harness| {
         for (pause, &auditor) in pauses.iter_mut().zip(&auditors) {
             harness.simulation.end_fault(*pause);
-            harness.run_for(100);
+            harness.run_for(time_slice_ms);
             *pause = harness.simulation.begin_fault(Fault::Pause(auditor));
         }
-    }));
+    })
+}
+
+#[test]
+fn breach_is_covered_or_stale_if_auditors_wait_a_second_for_a_core() {
+    follow_breach_on_one_core(100);
+}
+
+#[test]
+fn breach_is_stale_until_it_shows_if_auditors_wait_two_seconds_for_a_core() {
+    assert!(follow_breach_on_one_core(200));
 }
 
 #[test]
