@@ -305,7 +305,9 @@ test("firm's page shows an outage in a network without a policy", async (context
   for (const name of ledgerNodes) {
     // Returns the node to its state before its first start.
     const directory = cluster.getPath(`cluster/nodes/${name}`);
-    const entries = (await readdir(directory)).filter((it) => /^(data$|node\.disk$|started-)/.test(it));
+    const entries = (await readdir(directory)).filter((it) =>
+      /^(data$|node\.disk$|started-)/.test(it),
+    );
     for (const entry of entries) await rm(`${directory}/${entry}`, { recursive: true });
     await writeFile(`${directory}/first-start`, "");
   }
