@@ -55,12 +55,13 @@ The slowest verdict of each 100 ms, in ms, for one cold gateway with 4,700 payme
 That one round at the start, and after idleness, is the price of refusing nothing on a slow link.
 
 On real processes, with `tc htb`, 10 firms, a list of 100,000 keys and `curlew submit --wait`. Other work kept the 32 cores at the load shown,
-so every figure is a lower bound. Each row is one run, and no payment was refused in any.
+so every figure is a lower bound. Each figure is one run, the link's bytes include all headers and retransmissions, and no payment was refused in any.
 
 | uplink, Mbit/s | round trip, ms | payments | refused attempts | link busy | load |
 | --- | --- | --- | --- | --- | --- |
 | 20 | 0; 100 | 2,000 | 0 | 98%; 96% | 71; 107 |
-| 100 | 0; 100 | 8,000 | 0 | 94%; 71% | 90; 144 |
+| 100 | 0; 100; 100 | 8,000 | 0 | 94%; 99%; 71% | 90; 36; 144 |
+| 1,000 | 0; 0; 100 | 60,000; 60,000; 80,000 | 0 | 96%; 95%; 96% | 20; 21; 22 |
 | 1,000 | 0; 100 | 50,000; 60,000 | 0 | 55%; 48% | 82; 137 |
 | 1,000, and 20 after 2 s | 0 | 8,000 | 1,658 | acceptances resumed within 6 s | 91 |
 | 20, with a bucket of 10 MB | 0 | 3,000 | 2,204 | 48 s, against 46 s without the bucket (computed) | 43 |
