@@ -596,3 +596,45 @@ fn stated_days_also_check_a_table() {
         "line 2: settlement_date: is 2027-03-08, which contradicts",
     );
 }
+
+#[test]
+fn balances_with_the_date_of_an_end_of_the_period_need_a_stated_day() {
+    for (period, date) in [
+        (["09T00:00:01", "10T00:00:01"], "10"),
+        (["09T06:00:00", "10T06:00:00"], "10"),
+        (["09T05:00:00Z", "10T05:00:00Z"], "10"),
+        (["08T18:00:00", "09T18:00:00"], "08"),
+        (["08T23:00:00Z", "09T22:59:59Z"], "08"),
+    ] {
+        for entries in [&[][..], &[["09", ""]]] {
+            let statements = [format_dated_statement(period, ["OPBD", date, date], 500, entries)];
+            assert_error(read_statements(&statements), NOT_CERTAIN);
+            assert_days(&statements, &[&format!("09 500 {}", 500 + 10 * entries.len())]);
+        }
+    }
+}
+
+#[test]
+fn day_from_the_previous_evening_needs_no_date_after_the_previous_balance() {
+    for (period, balances) in [
+        (["08T23:00:00Z", "09T22:59:59Z"], ["PRCD", "08", "09"]),
+        (["08T23:00:00Z", "09T22:59:59Z"], ["OPBD", "08", "09"]),
+        (["08T18:00:00", "09T18:00:00"], ["PRCD", "08", "09"]),
+        (["05T18:00:00", "08T18:00:00"], ["PRCD", "05", "08"]),
+        (["05T18:00:00", "08T18:00:00"], ["OPBD", "08", "08"]),
+    ] {
+        let day = balances[2];
+        let file = read_statements(&[format_dated_statement(period, balances, 500, &[[day, day]])]);
+        assert_eq!(format_days(&file.unwrap()), [format!("{day} 500 510")], "{period:?}");
+    }
+}
+
+#[test]
+fn one_stated_day_contradicts_the_statements_of_two() {
+    let statements = [(["08", "09"], 500), (["09", "10"], 510)].map(|(days, balance)| {
+        let [start, end] = days.map(|day| format!("{day}T06:00:00Z"));
+        format_dated_statement([&start, &end], ["OPBD", &start, &end], balance, &[[days[0], ""]])
+    });
+    assert_error(read_with_days(&statements, "09"), "they cover several days");
+    assert_days(&statements, &["08 500 510", "09 510 520"]);
+}

@@ -28,6 +28,17 @@ pub(super) fn assign_days(
     warnings: &mut Vec<String>,
     mut add_row: impl FnMut(BalanceRow) -> Result<(), InputError>,
 ) -> Result<(), InputError> {
+    if let (Some(days), [first, .., last]) = (stated_days.filter(|it| it.is_one_day()), statements)
+        && let (Some(start), end) = (first.get_start(), last.get_end())
+        && start.seconds.and(end.seconds).is_some()
+        && (Period { start, end }).get_weekday_seconds() > MAX_DAY_SECONDS
+    {
+        let cause = format!(
+            "--date {days} contradicts the statements of the account, since they cover several \
+             days, which need --date FIRST..LAST"
+        );
+        return Err(InputError::new(cause).with_line(last.pages[0].line).with_field("Stmt"));
+    }
     let shares = divide_days(stated_days, statements.len());
     for (index, statement) in statements.iter().enumerate() {
         let contains = |days: DateRange| {
@@ -139,19 +150,10 @@ impl Statement {
         if !self.has_closing_day() && !self.spans_noon() {
             return Err("its closing balance has a time that may belong to another business day");
         }
-        let has_dated_balances = self.has_closing_day()
-            && self.opening.is_some_and(|opening| opening.date == date && opening.is_midnight());
         let booking_dates = match self.period {
             Some(period) if period.get_dates() == day => day,
             Some(period) if self.has_calendar_days(period) => return Ok(period.get_dates()),
-            Some(period)
-                if has_dated_balances
-                    && !self.is_previous_closing
-                    && period.get_dates().contains(date)
-                    && period.get_duration_seconds() <= MAX_DAY_SECONDS =>
-            {
-                period.get_dates()
-            }
+            Some(period) if self.has_one_business_day(period) => period.get_dates(),
             Some(_) => return Err("its period is not within the date of its closing balance"),
             None if self.opens_on_closing_date() || self.has_entries_of_one_day() => day,
             None => return Err("its balances have two dates, and its entries do not show one day"),
@@ -160,6 +162,36 @@ impl Statement {
             true => Ok(day),
             false => Err("an entry is booked on another date than its closing balance"),
         }
+    }
+
+    /// Whether `period`, which crosses midnight, is the business day of the closing balance. Some banks date
+    /// their balances by an end of the period, so it must also contain the middle of that date.
+    fn has_one_business_day(&self, period: Period) -> bool {
+        let date = self.closing.date;
+        let Some(opening) = self.opening.filter(|it| it.is_midnight() && self.has_closing_day())
+        else {
+            return false;
+        };
+        let has_dates = match period.end.date == date {
+            true => {
+                period.end.get_earliest_day() == date
+                    && (opening.date == date || self.opens_on_previous_weekday())
+                    // An earlier `OPBD` may start a business day of its own.
+                    && (opening.date == date || self.is_previous_closing || self.entries.has_only_dates(|it| it == date))
+            }
+            false => {
+                let start = period.start;
+                (start.date, opening.date) == (date, date)
+                    && !self.is_previous_closing
+                    && start.seconds < Some(NOON_SECONDS)
+                    && period.end.get_earliest_day() == date
+            }
+        };
+        // The business day of a Monday may begin on Friday.
+        let spans_idle_weekend = period.get_weekday_seconds() <= MAX_DAY_SECONDS
+            && self.has_all_entries()
+            && self.entries.has_only_dates(|other| other == date);
+        has_dates && (period.get_duration_seconds() <= MAX_DAY_SECONDS || spans_idle_weekend)
     }
 
     /// Whether `period` consists of calendar days up to the closing date, whose balances the entries give.
@@ -211,7 +243,8 @@ impl Statement {
         let (date, end) = (self.closing.date, self.get_end());
         let start_date = self.get_start().map_or(date, |start| start.date);
         let (first, last) = match (self.has_closing_day(), self.spans_noon()) {
-            (true, _) => (start_date.min(date), date),
+            (true, _) if self.period.is_none() => (start_date.min(date), date),
+            (true, _) => (start_date.min(date), date.max(end.get_earliest_day())),
             (false, true) => (start_date.min(date), date.max(end.date)),
             _ if start_date < end.get_earliest_day() => (start_date, date.max(end.date)),
             // A night belongs to the next business day, and a morning in UTC may belong to the previous one.
@@ -222,7 +255,7 @@ impl Statement {
         };
         let bookings = self.entries.iter_bookings().filter_map(|booking| booking.earliest_day);
         let lower_bounds = bookings
-            .chain(self.get_opening_day())
+            .chain(self.get_opening_day().filter(|&it| it != end.date || it == start_date))
             .chain(end.seconds.map(|_| end.get_earliest_day()));
         DateRange { first: lower_bounds.filter(|&it| it <= last).fold(first, Ord::max), last }
     }
