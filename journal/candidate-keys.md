@@ -58,3 +58,19 @@ That last list has hundreds of companies named by one family name. `Dumas, Alice
 A re-audit's mark could have been a ledger rule or a field of the policy. It follows from the position and the roster instead, which a
 certificate already proves, so it also covers the verdicts that earlier releases recorded. New payments have all keys under a policy of
 encoding version 1 too, since otherwise their position would not determine their encoding.
+
+## Real company names on a plain list
+
+Faker's names hid a false match. Any word in capitals with the syntax of a BIC, such as `PARTNERS`, was listed as a BIC within text, and any short
+business term made a line a person, so `Global Snipe Equity Fund` matched `Global Equity Fund`. A word's spelling cannot decide the first case, since
+`PARTNERS` and `SABRRUMM` both end in consonants, so a table of common words does. For this measurement, the table was built without the names of either side.
+
+| about 9,000 company names from GLEIF, as | matches among 60,000 others: 0.3.0 | before | now |
+| --- | --- | --- | --- |
+| a plain list | 231 | 5,008 | 821 |
+| OFAC XML | 194 | 317 | 323 |
+
+549 of the 821 have a separator. In the samples that were read, most of those are the subfunds of a listed umbrella fund, which match by the name before it.
+
+A table of 8 wallet lengths missed Cardano and Stellar. A list now has the key of a wallet's last 20 characters, and a payment a candidate for each
+window of 20, which covers every length.

@@ -123,7 +123,13 @@ fn transaction_in_another_message_is_the_same_payment() {
     };
     let ((_, expected), origin) = read_message("M-1", UETR);
     assert_eq!(expected.payment_id, format!("pacs.009:{UETR}"));
-    for uetr in [UETR.into(), UETR.to_uppercase(), UETR.replace('-', ""), format!("{{{UETR}}}")] {
+    for uetr in [
+        UETR.into(),
+        UETR.to_uppercase(),
+        UETR.replace('-', ""),
+        format!("{{{UETR}}}"),
+        format!("urn:uuid:{UETR}"),
+    ] {
         assert_eq!(read_message("M-2", &uetr).0.1, expected, "{uetr}");
     }
     let former = origin.get_message_record(&expected).unwrap();

@@ -59,9 +59,9 @@ pub use statement::{
 pub use statement_record::StatementRecord;
 pub use uetr::{format_uetr_id, is_uetr_id};
 pub use variants::{
-    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, contains_identifier,
-    derive_embedded_bic_key, derive_party_keys, expand_exemption, expand_listed_identifier,
-    expand_listed_name, has_business_term, has_valid_check_digits, is_distinctive_name,
+    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, derive_embedded_bic_key,
+    derive_party_keys, expand_exemption, expand_listed_identifier, expand_listed_name,
+    has_business_term, has_valid_check_digits, is_common_word, is_distinctive_name,
     is_identifier_label, is_incomplete_name, is_initial, is_institution, is_patronymic,
-    is_rounded_number, list_leading_names, parse_given_names,
+    is_rounded_number, list_address_identifiers, list_leading_names, parse_given_names,
 };

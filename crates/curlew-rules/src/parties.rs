@@ -43,7 +43,7 @@ pub(crate) type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
 type Value<'a> = (&'static str, &'a str, PartyKeys);
 
 /// A payment with more candidates is refused. Ordinary ones have fewer than 20.
-const MAX_CANDIDATE_COUNT: usize = 512;
+const MAX_CANDIDATE_COUNT: usize = 1024;
 
 /// The distinct keys of a payment. It dereferences to the *required* keys, which every transaction of
 /// the payment carries.

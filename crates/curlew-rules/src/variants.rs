@@ -14,15 +14,15 @@ mod words;
 use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
-use embedded::Embedded;
-pub use embedded::has_valid_check_digits;
+use embedded::{Embedded, derive_tail_keys};
+pub use embedded::{has_valid_check_digits, is_common_word};
 pub use given_names::{is_initial, is_institution, is_patronymic, parse_given_names};
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
 pub(crate) use party_keys::ValueKeys;
 pub use party_keys::derive_party_keys;
-use party_keys::{derive_institution_keys, unify_characters};
+use party_keys::{Rank, derive_institution_keys, unify_characters};
 pub use remarks::list_leading_names;
 
 use crate::normalization::NormalizedText;
@@ -100,7 +100,8 @@ pub fn expand_listed_identifier(identifier: &str) -> Vec<ScreeningKey> {
         identifiers::derive_listed_keys(&identifier, &mut keys);
     }
     if !keys.is_empty() {
-        keys.extend(Embedded::find(&unify_characters(identifier)).keys);
+        let text = unify_characters(identifier);
+        keys.extend(Embedded::find(&text).keys.into_iter().chain(derive_tail_keys(&text)));
     }
     keys
 }
@@ -120,17 +121,33 @@ pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
         .then(|| ScreeningKey::for_embedded_bic(institution))
 }
 
-/// Whether `text` has an IBAN, an LEI, a wallet, or a BIC that a digit, `XXX` or a label tells from a word.
-pub fn contains_identifier(text: &str) -> bool {
+/// Returns the parts of the address `line` that are screened for an identifier: the whole line if it has an
+/// IBAN, an LEI, a wallet or the label of a BIC, and otherwise each word that may hold a BIC.
+pub fn list_address_identifiers(line: &str) -> Vec<String> {
     // Other text makes a whole identifier an embedded one.
-    let text = format!("{} A", unify_characters(text).to_ascii_uppercase());
-    let Embedded { keys, candidates, .. } = Embedded::find(&text);
-    let has_label = ["BIC", "SWIFT"].iter().any(|label| {
-        text.split(|character: char| !character.is_alphanumeric()).any(|word| word == *label)
-    });
-    !keys.is_empty()
-        || !identifiers::find_all_bics(&text).is_empty()
-        || (has_label && !candidates.is_empty())
+    let scan_text = |text: &str| Embedded::find(&format!("{text} A"));
+    let text = unify_characters(line);
+    let words = || text.split(|character: char| !character.is_alphanumeric());
+    let has_label =
+        words().any(|word| ["BIC", "SWIFT"].iter().any(|it| it.eq_ignore_ascii_case(word)));
+    // `HIGH ST 12` has the groups of a BIC.
+    let has_certain_bic = identifiers::find_all_bics(&text.to_ascii_uppercase())
+        .iter()
+        .any(|bic| !bic.as_bytes()[6..8].iter().all(u8::is_ascii_digit));
+    let Embedded { keys, candidates, .. } = scan_text(&text);
+    if !keys.is_empty() || has_certain_bic || (has_label && !candidates.is_empty()) {
+        return vec![line.to_owned()];
+    }
+    let may_hold_bic = |word: &&str| {
+        let code = word.to_ascii_uppercase();
+        let is_capitalized = *word != code && *word != word.to_ascii_lowercase();
+        let has_syntax = match word.contains(|character: char| character.is_ascii_digit()) {
+            true => scan_text(word).candidates.iter().any(|it| it.0 == Rank::Bic),
+            false => crate::is_bic(code.as_bytes()),
+        };
+        has_syntax && !is_capitalized && !is_common_word(code.as_bytes())
+    };
+    words().filter(may_hold_bic).map(str::to_owned).collect()
 }
 
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.

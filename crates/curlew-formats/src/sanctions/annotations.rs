@@ -168,13 +168,16 @@ pub(super) fn split_line(line: &str) -> LineValues {
         result.possible_values.extend(split_value(name).values);
     }
     // `ABCDFRPP-KST` is a BIC with its branch code.
-    let code = compact_identifier(&text.replace(|it: char| it.is_ascii_punctuation(), ""));
-    if text.contains(|it: char| it.is_ascii_punctuation())
-        && !text.contains(',')
-        && classify_identifier(&code) == Some(Scheme::Bic)
-        && !is_name_with_bic_syntax(&text, &text)
-    {
-        result.possible_values.push(code);
+    for value in [&*text].into_iter().chain(text.split_whitespace().map(trim_word)) {
+        let code = compact_identifier(&value.replace(|it: char| it.is_ascii_punctuation(), ""));
+        if value.contains(|it: char| it.is_ascii_punctuation())
+            && !value.contains(',')
+            && (value == text || value.find('-') == Some(8))
+            && classify_identifier(&code) == Some(Scheme::Bic)
+            && !is_name_with_bic_syntax(value, value)
+        {
+            result.possible_values.push(code);
+        }
     }
     let words = Vec::from_iter(remove_remark(&text).split_whitespace());
     let words = words.iter().copied().filter(|word| words.len() == 2 && !is_capitalized(word));

@@ -7,7 +7,8 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    has_business_term, is_incomplete_name, is_initial, is_institution, is_patronymic,
+    has_business_term, is_common_word, is_distinctive_name, is_incomplete_name, is_initial,
+    is_institution, is_patronymic,
 };
 use regex::Regex;
 use unicode_normalization::UnicodeNormalization;
@@ -98,8 +99,9 @@ pub(super) fn is_name_with_bic_syntax(value: &str, line: &str) -> bool {
     let is_split_at_branch = offsets.clone().any(|offset| offset == 8);
     is_capitalized
         || offsets.any(|offset| ![0, 4, 6, 8, 11].contains(&offset))
-        || FAMILY_NAMES.contains(&code[..8])
+        || is_common_word(code.as_bytes())
         || (value.contains(' ') && has_business_term(value) && !resembles_bic(&code))
+        || (value.contains(' ') && !is_distinctive_name(value))
         || value.nfd().any(is_combining_mark)
         || code.ends_with("BANK")
         || !(resembles_bic(&code) || is_split_at_branch)

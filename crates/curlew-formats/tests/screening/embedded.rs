@@ -89,6 +89,53 @@ fn identifier_matches_beside_any_affix() {
 }
 
 #[test]
+fn identifier_of_any_length_matches_within_a_word() {
+    let wallets = [27, 47, 56, 58, 64, 103, 106].map(|length| {
+        String::from_iter(
+            (0..length).map(|it: u32| char::from_digit(it.pow(3) % 211 % 36, 36).unwrap()),
+        )
+    });
+    // Hexadecimal digits, an LEI with wrong check digits, and a BIC with digits in its first part.
+    let others = ["5be5543ff73456ab9f2d207887e2af87", "5493001KJTIIGC8Y1R13", "E097AEXX"];
+    for identifier in wallets.iter().map(String::as_str).chain(others) {
+        let official = read_ofac_entries(&[("Entity", "SNIPE", &format_id("Wallet", identifier))]);
+        for list in [read_list(identifier).unwrap(), official] {
+            let format_texts = |it: &str| format!("USDT{it}TRC20|1{it}|{it}1|é{it}é|x {it}EUR");
+            let other = format!("{}ZZ", &identifier[..identifier.len() - 2]);
+            assert_matches(&list, &format_texts(identifier), &format_texts(&other));
+        }
+    }
+}
+
+#[test]
+fn bic_matches_with_a_combining_mark_or_a_lookalike_letter() {
+    let listed = "Beta XE\u{332}VLFRPP|Beta X\u{415}VLFRPP|XEVLFR\u{420}\u{420}-KST";
+    assert_matches(&read_list("XEVLFRPP").unwrap(), listed, "Beta X\u{416}VLFRPP");
+}
+
+#[test]
+fn number_matches_as_a_word_of_other_text() {
+    assert_matches(
+        &read_list("7707083893\n9074729\n119991").unwrap(),
+        "7707083893 RUB|Beta Ltd 7707083893|7707083893, Moscow|MV Beta (IMO:9074729)",
+        "Beta Ltd 17707083893|Beta Ltd, 119991 Moscow",
+    );
+}
+
+#[test]
+fn common_word_of_a_listed_name_is_no_bic_within_other_names() {
+    let list = read_list(
+        "SNIPE RETAIL LIMITED PARTNERSHIP\nPLATINUM SNIPE TRUST\nCAMPBELL SNIPE LTD\nEMERGING\n\
+         ALFARUMM ALFA BANK\nShrike Bank SHRKFRPP-KST\nBIC: MANAGERS\nSUPPLY TRADE",
+    );
+    assert_matches(
+        &list.unwrap(),
+        "Platinum Snipe Trust|Emerging|Beta ALFARUMM|SHRKFRPP|Beta SHRKFRPP|Beta MANAGERS",
+        "STILT CAPITAL PARTNERS LLP|DB Platinum Fund|Tyler Campbell|GLOBAL EMERGING MARKETS FUND|Beta Supply & Trading",
+    );
+}
+
+#[test]
 fn grouped_identifier_matches_beside_other_text() {
     for identifier in BICS.iter().chain(&CHECKED_IDENTIFIERS) {
         let groups = Vec::from_iter(identifier.as_bytes().chunks(4).map(String::from_utf8_lossy));
@@ -113,8 +160,16 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
     let lines = CHECKED_IDENTIFIERS
         .iter()
         .flat_map(|it| [(*it, it.to_string()), (it, format!("Acct {it} EUR"))]);
-    let bic_lines =
-        [("SHRKGB2L", "via shrkgb2l"), ("XEVLFRPP", "BIC: XEVLFRPP"), ("XEVLFRPP", "XEVLFRPPXXX")];
+    let bic_lines = [
+        ("SHRKGB2L", "via shrkgb2l"),
+        ("XEVLFRPP", "BIC: XEVLFRPP"),
+        ("XEVLFRPP", "XEVLFRPPXXX"),
+        ("XEVLFRPP", "XEVLFRPP"),
+        ("XEVLFRPP", "Quay 1, via XEVLFRPP-KST"),
+        ("XEVLFRPP", "XEVLFRPPKST Paris"),
+        ("SHRKGB2L", "REFSHRKGB2L7"),
+        ("SHRKGB22", "via SHRKGB22"),
+    ];
     for (identifier, line) in lines.chain(bic_lines.map(|(bic, line)| (bic, line.into()))) {
         let (list, keys) = (read_list(identifier).unwrap(), read_message(&line));
         assert!(
@@ -122,7 +177,15 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
             "{line}"
         );
     }
-    assert!(read_message("12 CAMPBELL STREET, INTERNATIONAL PARK") == read_message("Quay 1"));
+    for line in [
+        "12 CAMPBELL STREET, INTERNATIONAL PARK",
+        "HIGH ST 12",
+        "FLAT NO 14",
+        "H.No. 53, Dalal Street",
+        "Xevlfrpp Lane",
+    ] {
+        assert!(read_message(line) == read_message("Quay 1"), "{line}");
+    }
 }
 
 #[test]
@@ -157,6 +220,36 @@ fn reaudit_finds_a_name_before_a_comma_only_if_its_class_has_room() {
         });
         assert_eq!(results, [false, true]);
     }
+}
+
+/// Whether a re-audit finds `listed` in payments of `value` whose class has `free_count` unused keys.
+fn is_found_by_reaudit(listed: &str, value: &str, free_count: usize) -> bool {
+    let [before, after] = ["# Nobody", listed].map(|it| build_policy(&read_list(it).unwrap()));
+    build_payments(value).iter().all(|payment| {
+        let keys = before.pad_screening_keys(payment, payment.screening_keys.len() + free_count);
+        keys.iter().any(|&key| after.is_listed(key))
+    })
+}
+
+#[test]
+fn one_unused_key_holds_the_likeliest_candidate() {
+    for (listed, value) in [
+        ("Havin Bank Limited", "Havin Bank Limited, London"),
+        ("Havin Bank Ltd", "HAVIN BANK LIMITED, STREET 12 BRUSSELS"),
+        ("Ivo Plover", "Ivo Plover, Platinum Tower"),
+        ("XEVLFRPP", "PLATINUM PARTNERS BANK XEVLFRPP"),
+    ] {
+        assert!(is_found_by_reaudit(listed, value, 1), "{value}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the re-audit passes a listed BIC")]
+fn known_issue_reaudit_finds_a_bic_within_a_name_in_a_full_class() {
+    assert!(
+        is_found_by_reaudit("XEVLFRPP", "Beta Bank XEVLFRPP", 0),
+        "the re-audit passes a listed BIC"
+    );
 }
 
 #[test]

@@ -19,7 +19,18 @@ fn plain_line_is_listed_in_every_reading_of_a_person() {
         ("Kim Ivo Karl", "Ivo Karl Kim", "Ivo Karl"),
         ("Ivo Karl Plover", "Ivo Plover", "Ivo Karl"),
         ("Maria Plover Dunlin", "Maria Plover|Maria Dunlin", "Plover Dunlin"),
+        (
+            "Ivo Karl Plover Dunlin",
+            "Plover Dunlin, Ivo Karl|Plover Dunlin, Ivo|Ivo Plover",
+            "Plover Dunlin",
+        ),
+        ("Plover Dunlin Ivo Karl", "Ivo Karl Plover Dunlin|Ivo Plover Dunlin", "Ivo Karl"),
+        ("Ivo Plover 5th", "Ivo Plover", "Plover"),
         ("Qusai Zaid Bank", "Qusai Bank|Bank, Qusai Z.", "Bank"),
+        ("Bank Ivo Karl", "Ivo Bank|Bank, Ivo", "Bank"),
+        ("Bank Snipe Ruritania", "Bank Snipe Ruritania", "Bank Ruritania|Ruritania Bank"),
+        ("Global Snipe Equity Fund", "Global Snipe Equity Fund", "Global Equity Fund"),
+        ("Snipe Fund 15-78 LLC", "Snipe Fund 15-78", "Snipe Fund 15-70 LLC"),
         ("Oil Plover Bank", "Oil Plover Bank", "Oil Bank"),
         ("PAY24", "Pay24 GmbH", "Pay25 GmbH"),
         ("tech24", "Tech24 LLC", ""),
@@ -75,14 +86,33 @@ fn listed_name_matches_before_a_place_or_remark() {
 }
 
 #[test]
+fn listed_name_matches_beside_another_name_a_number_or_a_line_break() {
+    assert_matches(
+        &read_list("Havin Bank Limited\nIvo Plover").unwrap(),
+        "Ivo Plover, Maria|Ivo Plover, D|Havin Bank Ltd\nZürich|Havin Bank Ltd\r\n\r\nZürich|\
+         Ivo Plover c/o Beta Ltd|Beta Ltd t/a Havin Bank Ltd|Beta Ltd AKA Havin Bank|\
+         /12345678 Havin Bank Limited, London|Ivo Plover DE89370400440532013000EUR",
+        "Ivo Snipe c/o Plover Ltd|Havin Bank Holdings 12345678",
+    );
+}
+
+/// `Bosch, Juan` has the same syntax, and is not `Bosch GmbH`.
+#[test]
+#[should_panic(expected = "Exampleflot, Ivan")]
+fn known_issue_name_of_one_word_matches_before_a_given_name() {
+    assert_matches(&read_list("Exampleflot JSC").unwrap(), "Exampleflot, Ivan", "");
+}
+
+#[test]
 fn part_of_an_ordinary_name_matches_nobody() {
     let list =
-        read_list("Bosch GmbH\nLLC Avocet\nIvo Plover\nSanta Cruz\nVictoria\nPAYER").unwrap();
+        read_list("Bosch GmbH\nLLC Avocet\nIvo Plover\nSanta Cruz\nVictoria\nPAYER\nDe Snipe BV")
+            .unwrap();
     assert_matches(
         &list,
         "",
         "Bosch, Juan|BOSCH/JUAN MR|Bosch, Dr. Juan Carlos|Bosch, J.|Bosch-Meier, Anna|Avocet, Inc.|\
-         Avocet (UK) Inc|Ivo Plover-Snipe|Ivo Plover, Maria|Beta Ltd, Santa Cruz|Beta Ltd - Victoria|\
+         Avocet (UK) Inc|Ivo Plover-Snipe|de Snipe, Maria|Beta Ltd, Santa Cruz|Beta Ltd - Victoria|\
          Victoria (Vicky) Snipe|PAYER/123456|Bosch, Snipe and Stilt",
     );
 }
@@ -141,4 +171,11 @@ fn plain_list_counts_its_names_and_identifiers() {
         (coverage.name_count, coverage.bic_count, coverage.other_identifier_count),
         (3, 2, 1)
     );
+}
+
+/// The line has the syntax of `Qusai Zaid Bank`.
+#[test]
+#[should_panic(expected = "Deutsche Bank")]
+fn known_issue_plain_line_of_a_bank_is_no_person() {
+    assert_matches(&read_list("Deutsche Snipe Bank").unwrap(), "", "Deutsche Bank");
 }

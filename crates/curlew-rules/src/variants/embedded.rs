@@ -1,13 +1,17 @@
 //! Finds the identifiers inside a value by their structure and check digits, whatever surrounds them.
 
+use std::borrow::Cow;
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use sha2::{Digest as _, Sha256};
 use smallvec::SmallVec;
+use unicode_normalization::char::is_combining_mark;
 
 use super::identifiers::derive_bank_key;
 use super::party_keys::{Candidate, Rank};
+use super::tables::LOOKALIKES;
 use crate::ScreeningKey;
 use crate::normalization::{NormalizedText, is_country_code, is_serial_number_prefix};
 
@@ -45,8 +49,16 @@ static IBAN_LENGTHS: LazyLock<[[u8; 26]; 26]> = LazyLock::new(|| {
     lengths
 });
 
+/// The parts of the common words in names and addresses that have the syntax of a BIC.
+static COMMON_WORDS: LazyLock<HashSet<&'static [u8]>> = LazyLock::new(|| {
+    include_str!("../../data/common-words.txt").split_whitespace().map(str::as_bytes).collect()
+});
+
 /// Without the branch code (ISO 9362).
 const BIC_LENGTH: usize = 8;
+
+/// The check digits, and those of a bank code or an account number.
+const MIN_IBAN_DIGIT_COUNT: usize = 6;
 
 /// ISO 17442.
 const LEI_LENGTH: usize = 20;
@@ -67,11 +79,12 @@ const BECH32_DATA_LENGTHS: [usize; 4] = [39, 59, 38, 58];
 /// The letters before that `1`, from `bc` to `cosmos`.
 const BECH32_PREFIX_LENGTHS: Range<usize> = 2..7;
 
-/// The lengths of addresses whose checksum is absent, unknown or lost with the letter case.
-const WALLET_LENGTHS: [usize; 8] = [33, 34, 35, 42, 43, 44, 62, 95];
+/// A list has the key of this many last characters of a wallet. A payment's candidates are the windows
+/// of that length, so their number does not depend on how long a wallet may be.
+const TAIL_LENGTH: usize = 20;
 
-/// The candidates within a word grow with its length, so a longer word has only those at its ends.
-const MAX_SEARCHED_WORD_LENGTH: usize = 72;
+/// Most text that follows a wallet within its word is the code of a currency or of a chain.
+const MAX_LIKELY_SUFFIX_LENGTH: usize = 5;
 
 /// Stands for a letter or digit that no identifier has.
 const FOREIGN_CHARACTER: u8 = b'?';
@@ -117,12 +130,51 @@ impl Embedded {
             scanner.find_bech32_addresses();
         }
         scanner.find_leis();
-        if scanner.code.len() >= MIN_WALLET_LENGTH {
-            scanner.find_long_words();
-        }
+        scanner.find_long_words();
         scanner.find_bics();
         scanner.result
     }
+}
+
+/// Returns the keys by which a longer word matches the wallets in the listed `text`. One whose syntax or
+/// checksum holds in any letter case needs none.
+pub(super) fn derive_tail_keys(text: &str) -> Vec<ScreeningKey> {
+    if text.len() < MIN_WALLET_LENGTH {
+        return Vec::new();
+    }
+    let mut scanner = Scanner::new(text);
+    scanner.find_ibans();
+    scanner.find_ethereum_addresses();
+    scanner.find_bech32_addresses();
+    let words = (scanner.list_words(MIN_WALLET_LENGTH).into_iter())
+        .filter(|word| !scanner.is_within_identifier(word));
+    // Unrelated account numbers may have equal last digits.
+    (words.map(|word| &scanner.code[word.end - TAIL_LENGTH..word.end]))
+        .filter(|tail| tail.iter().any(u8::is_ascii_alphabetic))
+        .map(ScreeningKey::from_normalized)
+        .collect()
+}
+
+/// Whether `code`, in upper case, starts like a common word of names or addresses, and like no known BIC.
+pub fn is_common_word(code: &[u8]) -> bool {
+    code.get(..BIC_LENGTH).is_some_and(|start| COMMON_WORDS.contains(start))
+}
+
+/// Returns `text` with Latin letters for the Cyrillic and Greek look-alikes in its Latin words.
+fn replace_lookalikes(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        return text.into();
+    }
+    let convert_character = |character: char| match character {
+        _ if character.is_ascii() || !character.is_alphanumeric() => Some(character),
+        _ => LOOKALIKES.iter().find(|it| character.to_uppercase().eq([it.0])).map(|it| it.1),
+    };
+    let words = text.split_inclusive(|character: char| !character.is_alphanumeric()).map(|word| {
+        let is_latin = word.contains(|character: char| character.is_ascii_alphabetic());
+        let converted = is_latin.then(|| word.chars().map(convert_character).collect()).flatten();
+        converted.unwrap_or_else(|| word.to_owned())
+    });
+    String::from_iter(words).into()
 }
 
 impl Scanner {
@@ -130,7 +182,7 @@ impl Scanner {
         let (characters, mut is_boundary) = match text.bytes().all(|it| it.is_ascii_alphanumeric())
         {
             true => (SmallVec::from_slice(text.as_bytes()), SmallVec::from_elem(false, text.len())),
-            false => Self::remove_separators(text),
+            false => Self::remove_separators(&replace_lookalikes(text)),
         };
         is_boundary.push(true);
         is_boundary[0] = true;
@@ -149,7 +201,7 @@ impl Scanner {
     fn remove_separators(text: &str) -> (SmallVec<[u8; 64]>, SmallVec<[bool; 64]>) {
         let (mut characters, mut is_boundary) = (SmallVec::new(), SmallVec::new());
         let mut follows_separator = true;
-        for character in text.chars() {
+        for character in text.chars().filter(|&it| it.is_ascii() || !is_combining_mark(it)) {
             let byte = match character {
                 _ if !character.is_alphanumeric() => None,
                 _ if character.is_ascii() => Some(character as u8),
@@ -170,6 +222,13 @@ impl Scanner {
 
     fn iter_windows(&self, length: usize) -> impl Iterator<Item = Range<usize>> + use<> {
         (length..=self.code.len()).map(move |end| end - length..end)
+    }
+
+    fn list_words(&self, min_length: usize) -> SmallVec<[Range<usize>; 2]> {
+        let mut start = 0;
+        let ends = (1..=self.code.len()).filter(|&end| self.is_boundary[end]);
+        let words = ends.map(|end| std::mem::replace(&mut start, end)..end);
+        words.filter(|word| word.len() >= min_length).collect()
     }
 
     fn is_aligned(&self, range: &Range<usize>) -> bool {
@@ -211,7 +270,9 @@ impl Scanner {
             let Some(iban) = self.code.get(range.clone()).filter(|it| !it.is_empty()) else {
                 continue;
             };
-            if self.is_within_identifier(&range) {
+            // `No 53 Example Street` starts like a Norwegian IBAN.
+            let digit_count = iban.iter().filter(|byte| byte.is_ascii_digit()).count();
+            if digit_count < MIN_IBAN_DIGIT_COUNT || self.is_within_identifier(&range) {
                 continue;
             }
             if has_valid_check_digits(iban[4..].iter().chain(&iban[..4])) {
@@ -284,58 +345,42 @@ impl Scanner {
             let lei = &self.code[range.clone()];
             if !lei[LEI_LENGTH - 2..].iter().all(u8::is_ascii_digit)
                 || self.is_within_identifier(&range)
+                || !has_valid_check_digits(lei.iter())
             {
                 continue;
             }
-            let is_word = self.is_aligned(&range) && self.is_within_word(&range);
-            match (has_valid_check_digits(lei.iter()), is_word) {
-                (true, true) => self.add_identifier(range),
-                (true, false) | (false, true) => self.add_candidate(Rank::Probable, range),
-                (false, false) => {}
+            match self.is_aligned(&range) && self.is_within_word(&range) {
+                true => self.add_identifier(range),
+                false => self.add_candidate(Rank::Probable, range),
             }
         }
     }
 
-    /// Adds each other word that may be the address of a wallet, and its parts that may.
+    /// Adds each other word that may be the address of a wallet. Each window of a long word may be the
+    /// tail of one, an LEI with wrong check digits, or an account number.
     fn find_long_words(&mut self) {
-        let mut start = 0;
-        for end in 1..=self.code.len() {
-            if !self.is_boundary[end] {
-                continue;
-            }
-            let word = std::mem::replace(&mut start, end)..end;
-            if word.len() < MIN_WALLET_LENGTH || self.is_within_identifier(&word) {
+        for word in self.list_words(TAIL_LENGTH) {
+            if self.is_within_identifier(&word) {
                 continue;
             }
             let overlaps = |it: &Range<usize>| it.start < word.end && word.start < it.end;
+            let has_identifier = self.established.iter().any(overlaps);
             let has_digit = self.code[word.clone()].iter().any(u8::is_ascii_digit);
-            if has_digit && !self.established.iter().any(overlaps) && word.len() < self.code.len() {
-                self.result.keys.push(ScreeningKey::from_normalized(&self.code[word.clone()]));
-            } else {
-                self.add_candidate(Rank::Probable, word.clone());
+            if word.len() >= MIN_WALLET_LENGTH {
+                match has_digit && !has_identifier && word.len() < self.code.len() {
+                    true => (self.result.keys)
+                        .push(ScreeningKey::from_normalized(&self.code[word.clone()])),
+                    false => self.add_candidate(Rank::Possible, word.clone()),
+                }
             }
-            // A number or a hash holds no address.
-            if has_digit && !self.code[word.clone()].iter().all(u8::is_ascii_hexdigit) {
-                self.add_word_parts(word);
-            }
-        }
-    }
-
-    fn add_word_parts(&mut self, word: Range<usize>) {
-        let is_searched = word.len() <= MAX_SEARCHED_WORD_LENGTH;
-        for length in MIN_WALLET_LENGTH..word.len() {
-            let is_usual = WALLET_LENGTHS.contains(&length);
-            for start in word.start..=word.end - length {
-                let is_at_end = start == word.start || start + length == word.end;
-                let rank = match (is_usual, is_at_end) {
-                    (true, true) => Rank::Possible,
-                    (true, false) if is_searched || length > MAX_SEARCHED_WORD_LENGTH => {
-                        Rank::Remote
-                    }
-                    (false, true) if is_searched => Rank::Remote,
-                    _ => continue,
+            for end in (word.start + TAIL_LENGTH..=word.end).filter(|_| has_digit) {
+                let rank = match word.end - end {
+                    _ if has_identifier => Rank::Remote,
+                    0 => Rank::Probable,
+                    1..=MAX_LIKELY_SUFFIX_LENGTH => Rank::Possible,
+                    _ => Rank::Remote,
                 };
-                self.add_candidate(rank, start..start + length);
+                self.add_candidate(rank, end - TAIL_LENGTH..end);
             }
         }
     }
@@ -358,8 +403,7 @@ impl Scanner {
             let is_serial_number = matches!(bic[6], b'0' | b'1')
                 && !self.is_boundary[end]
                 && self.code[end].is_ascii_digit();
-            if !bic[..4].iter().all(u8::is_ascii_alphabetic)
-                || bic.contains(&FOREIGN_CHARACTER)
+            if bic.contains(&FOREIGN_CHARACTER)
                 || [1, 2, 3, 5, 7].iter().any(|offset| self.is_boundary[start + offset])
                 || is_serial_number
                 || is_serial_number_prefix(bic)
@@ -379,15 +423,27 @@ impl Scanner {
             }
             let ends_word =
                 [end, end + 3].iter().any(|&it| self.is_boundary.get(it) == Some(&true));
+            // ISO 9362 allows digits in the first 4 characters, and few institutions have any.
+            let is_usual = bic[..4].iter().all(u8::is_ascii_alphabetic);
+            let is_word_part = self.is_within_word(&range);
             let rank = match (self.is_boundary[start], ends_word) {
-                (true, true) => Rank::Probable,
+                // `STREET 12` has the syntax of a BIC.
+                _ if has_digit
+                    && is_usual
+                    && (is_word_part || !bic[6..].iter().all(u8::is_ascii_digit)) =>
+                {
+                    Rank::Bic
+                }
                 (false, false) => Rank::Remote,
+                _ if is_common_word(bic) => Rank::Remote,
+                (true, true) if is_word_part => Rank::Probable,
                 _ => Rank::Possible,
             };
-            self.result.candidates.push(match has_digit {
-                true => (Rank::Bic, ScreeningKey::from_normalized(bic)),
-                false => (rank, ScreeningKey::for_embedded_bic(bic)),
-            });
+            let key = match has_digit {
+                true => ScreeningKey::from_normalized(bic),
+                false => ScreeningKey::for_embedded_bic(bic),
+            };
+            self.result.candidates.push((rank, key));
         }
     }
 }

@@ -33,10 +33,12 @@ const PARTICLES: &str = "AB ABD ABDUL ABO ABOU ABU AD AF AG AIT AL AN AP AR AS A
     IN LA LAS LE LO LOS MAC MC OULD TEN TER UL UR VAN VOM VON Y ZU";
 
 /// The generational suffixes that are no salutation.
-const GENERATIONS: [&str; 13] =
-    ["2ND", "3RD", "4TH", "II", "III", "IV", "V", "VI", "JNR", "JUNIOR", "SENIOR", "SNR", "SR"];
+const GENERATIONS: [&str; 14] = [
+    "2ND", "3RD", "4TH", "5TH", "II", "III", "IV", "V", "VI", "JNR", "JUNIOR", "SENIOR", "SNR",
+    "SR",
+];
 
-/// Any generic word of this length may be a personal name, as `Bank` is.
+/// Any generic word of this length may be a family name, as `Bank` is.
 const MAX_SHORT_WORD_LENGTH: usize = 6;
 
 /// Bounds the titles, and the particles, of one name that are also read as given names.
@@ -262,9 +264,16 @@ fn may_be_person(name: &str) -> bool {
             let is_affix = |word| is_particle(word) || (word.len() == 1 && indices.start > 0);
             (is_inner && iter_form().all(is_affix)) || iter_form().all(is_personal_name)
         };
-        let is_short = |word: &[u8]| !is_generic && word.len() <= MAX_SHORT_WORD_LENGTH;
-        let other_words = words
-            .filter(|_, word| !is_particle(word) && !is_personal_name(word) && !is_short(word));
+        let is_family_name = |index: usize, word: &[u8]| {
+            let has_given_names =
+                || text.split_once(' ').and_then(|it| parse_given_names(it.1)).is_some();
+            !is_generic
+                && word.len() <= MAX_SHORT_WORD_LENGTH
+                && (index + 1 == words.word_count() || (index == 0 && has_given_names()))
+        };
+        let other_words = words.filter(|index, word| {
+            !is_particle(word) && !is_personal_name(word) && !is_family_name(index, word)
+        });
         other_words.count_generic_words() == 0
             && words.find_legal_forms(false).iter().all(is_name_part)
     };
@@ -278,7 +287,7 @@ fn may_be_person(name: &str) -> bool {
         })
 }
 
-fn is_particle(normalized_word: &[u8]) -> bool {
+pub(super) fn is_particle(normalized_word: &[u8]) -> bool {
     PARTICLES.split(' ').any(|particle| particle.as_bytes() == normalized_word)
 }
 
@@ -418,6 +427,17 @@ fn list_positional_splits<'a>(
                 words[1..].join(" ")
             )))),
             None => splits.push((words[1..].to_vec(), (*first_word).to_owned())),
+        }
+    }
+    // Two family names, as in `Jane Mary Doe Roe`, of which a payment may omit the second.
+    if let [_, _, _, _, ..] = words[..] {
+        for (given_names, family_names) in
+            [words.split_at(words.len() - 2), (&words[2..], &words[..2])]
+        {
+            if parse_given_names(&given_names.join(" ")).is_some() {
+                splits.push((given_names.to_vec(), family_names.join(" ")));
+                splits.push((given_names.to_vec(), family_names[0].to_owned()));
+            }
         }
     }
     splits

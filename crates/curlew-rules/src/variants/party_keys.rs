@@ -13,7 +13,7 @@ use super::identifiers::{
     remove_label_word, split_all_ibans,
 };
 use super::names::{derive_reduced_key, has_business_term};
-use super::remarks::{list_leading_names, list_trailing_names};
+use super::remarks::{insert_separators, iter_numbers, list_leading_names, list_trailing_names};
 use crate::normalization::NormalizedText;
 use crate::{PartyKind, ScreeningKey, is_screened};
 
@@ -54,17 +54,29 @@ impl ValueKeys {
             Embedded::find(unified_text);
         // A comma precedes a given name, and no branch code.
         keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
-        let leading_names =
-            list_leading_names(unified_text).into_iter().zip(repeat(Rank::Probable));
-        let trailing_names =
-            list_trailing_names(unified_text).into_iter().zip(repeat(Rank::Possible));
-        for (name, rank) in leading_names.chain(trailing_names) {
-            let exact_keys = ScreeningKey::derive_for_listed_name(name).into_iter();
-            candidates.extend(exact_keys.chain(derive_reduced_key(name)).map(|key| (rank, key)));
+        add_name_candidates(unified_text, &mut candidates);
+        if let Some(separated_text) = insert_separators(text) {
+            add_name_candidates(&separated_text, &mut candidates);
+        }
+        for number in iter_numbers(unified_text).filter(|it| it.len() < unified_text.len()) {
+            let number_keys = ScreeningKey::derive_all(number, PartyKind::Name);
+            candidates.extend(number_keys.into_iter().map(|key| (Rank::Probable, key)));
         }
         let base_keys =
             derive_base_keys(unified_text, Some(former_keys).filter(|_| unified_text == text));
         Self { base_keys, embedded_keys: keys, candidates }
+    }
+}
+
+fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
+    let leading_names = list_leading_names(text).into_iter().zip(repeat(Rank::Probable));
+    for (name, rank) in
+        leading_names.chain(list_trailing_names(text).into_iter().zip(repeat(Rank::Possible)))
+    {
+        // A list has the reduced key of nearly every name, so a re-audit needs only that one.
+        candidates.extend(derive_reduced_key(name).map(|key| (rank, key)));
+        let exact_keys = ScreeningKey::derive_for_listed_name(name).into_iter();
+        candidates.extend(exact_keys.map(|key| (Rank::Possible, key)));
     }
 }
 

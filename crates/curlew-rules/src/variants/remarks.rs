@@ -3,11 +3,19 @@
 use smallvec::SmallVec;
 
 use super::given_names::{is_initial, parse_given_names};
-use super::names::{has_business_term, is_distinctive_name, is_legal_form};
+use super::names::{has_business_term, is_distinctive_name, is_legal_form, is_particle};
+use super::party_keys::unify_characters;
 use super::words::Words;
 
 /// Bounds the work for one value.
 const MAX_SEPARATOR_COUNT: usize = 12;
+
+/// A shorter number beside other text is more likely a postal code than an identifier.
+const MIN_NUMBER_DIGIT_COUNT: usize = 7;
+
+/// The words that start another name.
+const NAME_MARKS: [&str; 10] =
+    ["a.k.a.", "a/k/a", "aka", "c/o", "d/b/a", "dba", "f.k.a.", "f/k/a", "fka", "t/a"];
 
 /// How a character separates two parts of a value.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +38,11 @@ fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
         let is_spaced = || text[..start].ends_with(' ') || text[end..].starts_with(' ');
         let separator = match character {
             '/' | '\\' | '-' if is_spaced() => Separator::Dash,
+            '-' if text[..start].ends_with(char::is_numeric)
+                && text[end..].starts_with(char::is_numeric) =>
+            {
+                return None;
+            }
             ',' | '/' | '\\' | '،' | '、' => Separator::Comma,
             ';' | ':' | '|' | '–' | '—' | '\n' | '\t' => Separator::Dash,
             '-' | '(' | ')' | '[' | ']' => Separator::Inner,
@@ -38,6 +51,38 @@ fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
         Some((start, end, separator))
     });
     separators.take(MAX_SEPARATOR_COUNT).collect()
+}
+
+fn is_number(word: &str) -> bool {
+    word.bytes().filter(u8::is_ascii_digit).count() >= MIN_NUMBER_DIGIT_COUNT
+}
+
+/// Returns the words of `text` that may be an account or registration number.
+pub(super) fn iter_numbers(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split([' ', ',', ';', ':', '(', ')', '[', ']', '|', '\n', '\r', '\t']);
+    words.filter(|word| is_number(word)).map(|it| it.trim_matches(|it: char| !it.is_alphanumeric()))
+}
+
+/// Returns `text` with unified characters, and with a semicolon wherever a line break, a number or one
+/// of [`NAME_MARKS`] ends a name. `None` if it has none of them.
+pub(super) fn insert_separators(text: &str) -> Option<String> {
+    let is_mark = |word: &str| NAME_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(word));
+    let has_break = text.contains(['\n', '\r', '\t']);
+    let ends_name = |word| is_mark(word) || is_number(word);
+    let has_separator = has_break || (text.contains(' ') && text.split(' ').any(ends_name));
+    if !has_separator {
+        return None;
+    }
+    let lines = text.replace(['\n', '\r', '\t'], " ; ");
+    let unified_text = unify_characters(&lines);
+    let words = unified_text.split_whitespace().flat_map(|word| match word {
+        _ if is_mark(word) => vec![";"],
+        _ if is_number(word) => vec![";", word, ";"],
+        _ => vec![word],
+    });
+    let mut words = Vec::from_iter(words);
+    words.dedup_by(|word, previous| *word == ";" && *previous == ";");
+    Some(words.join(" "))
 }
 
 /// Returns each start of `text` that may be a whole name, as in `Example Ltd, London`.
@@ -59,7 +104,10 @@ pub fn list_leading_names(text: &str) -> Vec<&str> {
             Separator::Inner => has_words && has_business_term(name),
             _ if !has_words && (is_code() || !is_distinctive_name(name)) => false,
             Separator::Comma if !has_words && is_pair_of_partners(next_part) => false,
-            Separator::Comma if is_given_names(next_part) => has_words && has_business_term(name),
+            // One word before given names is a family name, as in `de Doe, Jane`.
+            Separator::Comma if is_given_names(next_part) => {
+                Words::new(name).filter(|_, word| !is_particle(word)).word_count() > 1 && has_words
+            }
             _ => !is_legal_form(next_part),
         };
         is_name.then_some(name)

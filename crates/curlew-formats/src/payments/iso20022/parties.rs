@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, contains_identifier, is_incomplete_name,
-    is_placeholder,
+    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
+    list_address_identifiers,
 };
 use regex::Regex;
 
@@ -56,7 +56,7 @@ pub(super) fn collect_parties(
     }
 }
 
-/// Returns `record` with the further address lines that have an identifier, if there are any.
+/// Returns `record` with the further parts of address lines that have an identifier, if there are any.
 pub(super) fn add_identifier_lines(
     roots: [&Element; 2],
     record: &PaymentRecord,
@@ -64,7 +64,8 @@ pub(super) fn add_identifier_lines(
     let mut lines = collect_address_lines(roots, |party| {
         let address = party.find("PstlAdr").or(party.find("Adr"));
         let lines = address.map(read_address_lines).unwrap_or_default().into_iter();
-        lines.filter(|line| contains_identifier(line)).map(str::to_owned).collect()
+        let lines = lines.filter(|line| !record.address_lines.iter().any(|it| it == line));
+        lines.flat_map(list_address_identifiers).collect()
     });
     lines.retain(|line| !record.address_lines.contains(line));
     (!lines.is_empty()).then(|| PaymentRecord {
@@ -150,7 +151,7 @@ fn identify_party(
 
 fn collect_address_lines(
     roots: [&Element; 2],
-    collect_names: fn(&Element) -> Vec<String>,
+    collect_names: impl Fn(&Element) -> Vec<String>,
 ) -> Vec<String> {
     let mut lines = Vec::new();
     for root in roots {

@@ -49,7 +49,7 @@ impl UetrIds {
 
 /// Parses a UUID in any letter case, with or without its punctuation.
 fn parse_uetr(text: &str) -> Option<u128> {
-    let digits = text.replace(['-', '{', '}', ' '], "");
+    let digits = text.trim_start_matches("urn:uuid:").replace(['-', '{', '}', ' '], "");
     let is_uuid = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     u128::from_str_radix(&digits, 16).ok().filter(|uetr| is_uuid && !PLACEHOLDERS.contains(uetr))
 }
