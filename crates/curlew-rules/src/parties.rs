@@ -345,6 +345,9 @@ fn add_distinct_keys(
 
 /// Whether `text` is empty or stands for an absent value, as `N/A` and `NOTPROVIDED` do.
 pub fn is_placeholder(text: &str) -> bool {
+    if text.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
     let letters = text.chars().filter(|character| character.is_alphanumeric());
     let mut word = ArrayString::<16>::new();
     let is_short = letters.map(|it| it.to_ascii_uppercase()).all(|it| word.try_push(it).is_ok());

@@ -54,13 +54,16 @@ impl ValueKeys {
             Embedded::find(unified_text);
         // A comma precedes a given name, and no branch code.
         keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
-        add_name_candidates(unified_text, &mut candidates);
-        if let Some(separated_text) = insert_separators(text) {
-            add_name_candidates(&separated_text, &mut candidates);
-        }
-        for number in iter_numbers(unified_text).filter(|it| it.len() < unified_text.len()) {
-            let number_keys = ScreeningKey::derive_all(number, PartyKind::Name);
-            candidates.extend(number_keys.into_iter().map(|key| (Rank::Probable, key)));
+        // Most identifiers are one word, which has no parts.
+        if !text.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            add_name_candidates(unified_text, &mut candidates);
+            if let Some(separated_text) = insert_separators(text) {
+                add_name_candidates(&separated_text, &mut candidates);
+            }
+            for number in iter_numbers(unified_text).filter(|it| it.len() < unified_text.len()) {
+                let number_keys = ScreeningKey::derive_all(number, PartyKind::Name);
+                candidates.extend(number_keys.into_iter().map(|key| (Rank::Probable, key)));
+            }
         }
         let base_keys =
             derive_base_keys(unified_text, Some(former_keys).filter(|_| unified_text == text));

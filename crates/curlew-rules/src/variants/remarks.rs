@@ -59,7 +59,9 @@ fn is_number(word: &str) -> bool {
 
 /// Returns the words of `text` that may be an account or registration number.
 pub(super) fn iter_numbers(text: &str) -> impl Iterator<Item = &str> {
-    let words = text.split([' ', ',', ';', ':', '(', ')', '[', ']', '|', '\n', '\r', '\t']);
+    let words = text.split(|it| {
+        matches!(it, ' ' | ',' | ';' | ':' | '(' | ')' | '[' | ']' | '|' | '\n' | '\r' | '\t')
+    });
     words.filter(|word| is_number(word)).map(|it| it.trim_matches(|it: char| !it.is_alphanumeric()))
 }
 
