@@ -100,11 +100,13 @@ pub async fn submit_and_print(
     let print_reports = |reports: &[PaymentReport]| {
         let result = reports.iter().try_for_each(|report| {
             last_position = report.state.get_position().or(last_position);
-            marked_count += u64::from(report.earlier_release);
-            first_marked_line = first_marked_line.or(report.earlier_release.then_some(report.line));
-            refusals.record_reason(report.state.get_refusal_reason());
             let member = &gateways.members().names()[usize::from(report.member.0)];
-            writer.write_row(&build_submit_row(member, report)[..column_count])
+            let is_marked =
+                report.earlier_release || file.has_uncompared_line(member, &report.payment_id);
+            marked_count += u64::from(is_marked);
+            first_marked_line = first_marked_line.or(is_marked.then_some(report.line));
+            refusals.record_reason(report.state.get_refusal_reason());
+            writer.write_row(&build_submit_row(member, report, is_marked)[..column_count])
         });
         // A closed stdout ends the submission early, so unlike elsewhere it is an error.
         let result = result.and_then(|()| writer.flush_if_streaming());
@@ -129,6 +131,7 @@ pub async fn submit_and_print(
 fn build_submit_row<'a>(
     member: &'a str,
     report: &'a PaymentReport,
+    is_marked: bool,
 ) -> [Cell<'a>; SUBMIT_COLUMNS.len()] {
     let verdicts = report.state.get_verdicts();
     [
@@ -143,7 +146,7 @@ fn build_submit_row<'a>(
         report.state.get_policy_version().into(),
         report.accept_latency.map(to_milliseconds).into(),
         report.verdict_latency.map(to_milliseconds).into(),
-        report.earlier_release.into(),
+        is_marked.into(),
     ]
 }
 

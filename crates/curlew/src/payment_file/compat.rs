@@ -25,6 +25,8 @@ pub(super) struct FormerIds {
     message_ids: HashSet<Key>,
     /// By the id of its UETR, the first of those transactions with its references.
     first_transactions: HashMap<Key, (String, String)>,
+    /// The accepted ids that are repeated without some of the file's address lines.
+    incomplete_ids: HashSet<Key>,
 }
 
 fn build_key(member: &str, payment_id: &str) -> Key {
@@ -63,6 +65,8 @@ struct Candidate {
     is_message_record: bool,
     /// Whether it is that of release 0.3.0 with the same id, which lacks some address lines.
     lacks_address_lines: bool,
+    /// Whether the payment has an address line that `former_record` does not.
+    has_further_line: bool,
     /// The index of `former_record` among those of the payment.
     index: usize,
     former_record: PaymentRecord,
@@ -82,6 +86,12 @@ enum Agreement {
 }
 
 impl PaymentFile {
+    /// Whether an earlier release accepted the payment without screening or storing one of its address lines.
+    pub fn has_uncompared_line(&self, member: &str, payment_id: &str) -> bool {
+        let ids = self.former_ids.get().map(|it| &it.incomplete_ids).filter(|it| !it.is_empty());
+        ids.is_some_and(|it| it.contains(&build_key(member, payment_id)))
+    }
+
     /// Makes later reads give the former id to each payment that was accepted under it, with the same
     /// content. Several payments may share that id and content; the first gets it.
     pub async fn resolve_former_ids(&self, gateways: &Gateways) -> anyhow::Result<()> {
@@ -109,7 +119,11 @@ impl PaymentFile {
             for (candidate, agreement) in results.await? {
                 let Candidate { current_id, index, former_record: former, .. } = candidate;
                 let key = build_key(&former.member, &former.payment_id);
-                let owners = match agreement? {
+                let agreement = agreement?;
+                if candidate.has_further_line && agreement != Agreement::None {
+                    former_ids.incomplete_ids.insert(key.clone());
+                }
+                let owners = match agreement {
                     Agreement::None => continue,
                     _ if candidate.is_message_record => {
                         former_ids.message_ids.insert(key);
@@ -156,6 +170,10 @@ fn list_candidates(((_, record), origin): LocatedPayment) -> impl Iterator<Item 
         lacks_address_lines: former_record.payment_id == record.payment_id
             && !record.message_references.is_empty()
             && former_record.message_references == record.message_references,
+        has_further_line: record
+            .address_lines
+            .iter()
+            .any(|it| !former_record.address_lines.contains(it)),
         index,
         has_equivalent_id: former_record.member == record.member
             && former_record.payment_id == message_id.replace("%2F", "/"),

@@ -67,6 +67,12 @@ fn transaction_keeps_the_id_of_its_message_and_a_possible_resend_is_marked() {
             expected
         );
     }
+    // Release 0.3.0 did not read such a line, so its verdict does not cover it.
+    let address = "</Nm><PstlAdr><AdrLine>DE89370400440532013000</AdrLine></PstlAdr>";
+    assert_eq!(expected[0][2], false);
+    let rows = submit_text(&original.replacen("</Nm>", address, 1)).expect_rows();
+    assert_eq!(json!(select_columns(&rows, &columns)), json!([["M-7/E", expected[0][1], true]]));
+
     for (uetr_digit, amount) in [(1, 6), (2, 5)] {
         submit_text(&format_pacs008("M-7", uetr_digit, amount, "2027-01-20"))
             .expect_error(&["other content"]);
