@@ -179,3 +179,10 @@ fn plain_list_counts_its_names_and_identifiers() {
 fn known_issue_plain_line_of_a_bank_is_no_person() {
     assert_matches(&read_list("Deutsche Snipe Bank").unwrap(), "", "Deutsche Bank");
 }
+
+/// The table of given names decides whether one word before a comma is a family name.
+#[test]
+#[should_panic(expected = "Castillo, Maria del Carmen")]
+fn known_issue_family_name_before_unknown_given_names_is_no_company() {
+    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
+}
