@@ -14,12 +14,23 @@ use crate::pacing::PacedSender;
 
 /// An empty message of a round with this bit says that its sender is waiting in that round.
 const DELAY_NOTICE_BIT: u32 = 1 << 30;
+/// After such a wait for one peer, the parties send their messages on two paths. A round waits for the
+/// slowest of 42 messages, so even rare stalls of single connections would dominate the computation.
+pub(crate) const MIN_OUTLIER_DELAY_MS: u16 = 400;
 
 /// The last peer of a round, and how long it was the only one awaited.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Straggler {
     pub(crate) peer: AuditorId,
     pub(crate) delay_ms: u16,
+}
+
+/// Whether messages are also sent through tunnels.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duplication {
+    Off,
+    AfterOutlier,
+    On,
 }
 
 pub(crate) struct JobExchange<'a> {
@@ -31,6 +42,7 @@ pub(crate) struct JobExchange<'a> {
     round_allowance_ms: Option<u64>,
     paced_sender: Option<PacedSender<'a>>,
     straggler: Option<Straggler>,
+    duplication: Duplication,
 }
 
 impl<'a> JobExchange<'a> {
@@ -49,6 +61,7 @@ impl<'a> JobExchange<'a> {
             round_allowance_ms: None,
             paced_sender: Some(sender),
             straggler: None,
+            duplication: Duplication::Off,
         }
     }
 
@@ -67,6 +80,7 @@ impl<'a> JobExchange<'a> {
             round_allowance_ms: Some(round_allowance_ms),
             paced_sender: None,
             straggler: None,
+            duplication: Duplication::Off,
         }
     }
 
@@ -76,9 +90,15 @@ impl<'a> JobExchange<'a> {
         self.round = round;
     }
 
-    /// Has the next messages to `peers` duplicated through tunnels.
-    pub(crate) fn request_duplication(&self, peers: Vec<AuditorId>) {
-        self.job.shared.borrow_mut().outputs.push(JobRunnerOutput::DuplicationRequest(peers));
+    /// Has all further messages duplicated through tunnels.
+    pub(crate) fn start_duplication(&mut self) {
+        self.duplication = Duplication::On;
+    }
+
+    /// Calls [`Self::start_duplication`] once this party has waited [`MIN_OUTLIER_DELAY_MS`] for one peer. Its
+    /// own peers then wait as long for it in the next round.
+    pub(crate) fn duplicate_after_outlier(&mut self) {
+        self.duplication = Duplication::AfterOutlier;
     }
 
     /// The straggler of the latest round, if it had one.
@@ -140,6 +160,15 @@ impl Exchange for JobExchange<'_> {
     ) -> BTreeMap<AuditorId, Bytes> {
         let round = self.round;
         self.round += 1;
+        if self.duplication == Duplication::AfterOutlier
+            && self.straggler.is_some_and(|it| it.delay_ms >= MIN_OUTLIER_DELAY_MS)
+        {
+            self.start_duplication();
+        }
+        if self.duplication == Duplication::On {
+            let request = JobRunnerOutput::DuplicationRequest(outgoing.keys().copied().collect());
+            self.job.shared.borrow_mut().outputs.push(request);
+        }
         match &mut self.paced_sender {
             Some(sender) => sender.send_messages(round, outgoing).await,
             None => {

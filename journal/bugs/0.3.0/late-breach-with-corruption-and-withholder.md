@@ -1,4 +1,4 @@
-# A breach shows late if one auditor withholds and another has corrupt shares (open)
+# A breach shows late if one auditor withholds and another has corrupt shares
 
 **Found by** a model's sweep of the simulator: seed 7187 at 76d13e92. It also fails at 6df0cdaa, with the same run until 131 s.
 
@@ -21,4 +21,6 @@ The checker does not count corruption as a fault. It is unchanged, since that is
 | repair the corruption after any failed attempt that has excluded a dealer | 45 to 46 s with 8 firms, but 49 to 54 s with 12, and still up to 64 s if the corrupt auditor's firm has 5 auditors |
 | record further evidence against the corrupt auditor of the named firm | It outweighs the evidence against the withholder, which is readmitted sooner. Seed 7187 still fails. |
 
-**Test.** `known_issue_breach_shows_within_sixty_seconds_despite_corruption_and_a_withholding_auditor` is an expected failure.
+**Fix.** The first variant, with a repair that avoids the withholder and keeps its lock; see [the rounds of a checkpoint](../../checkpoint-rounds.md#repairs).
+
+**Test.** `breach_shows_within_sixty_seconds_despite_corruption_and_a_withholding_auditor`, and the same among 12 firms. Firms of several auditors were not run again.

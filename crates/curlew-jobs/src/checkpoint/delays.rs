@@ -13,16 +13,13 @@ use bytes::{Buf, Bytes};
 use curlew_messages::genesis::AuditorId;
 use curlew_mpc::Exchange;
 
-use crate::exchange::{JobExchange, Straggler};
+use crate::exchange::{JobExchange, MIN_OUTLIER_DELAY_MS, Straggler};
 
 /// A report follows the message: the straggler's id and its delay in ms, each a little-endian `u16`.
 const REPORT_BYTES: usize = 4;
 /// The weight of the delays that do not involve a member. With 1, rare outliers on honest links often
 /// exceed the budget. A liar can add this many times the others' delays.
 const CREDIT_FACTOR: i64 = 2;
-/// After a report of such a delay, the members send their messages on two paths. A round waits for the
-/// slowest of 42 messages, so even rare stalls of single connections would dominate the computation.
-const MIN_OUTLIER_DELAY_MS: u16 = 400;
 
 struct Report {
     straggler: Straggler,
@@ -170,7 +167,7 @@ impl Exchange for BudgetedExchange<'_> {
             message.extend_from_slice(trailer.as_flattened());
         }
         if self.budget.has_outlier.get() {
-            self.exchange.request_duplication(outgoing.keys().copied().collect());
+            self.exchange.start_duplication();
         }
         let mut messages = self.exchange.exchange(outgoing, expected).await;
         messages.retain(|_, message| message.len() >= REPORT_BYTES);

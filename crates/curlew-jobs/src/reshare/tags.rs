@@ -85,6 +85,7 @@ pub(super) async fn check_tags(
     let has_candidates = !assignment.omitted.is_empty();
     let timeout_ms = assignment.plan.receive_timeout_ms;
     let mut exchange = JobExchange::with_total_timeout(job, timeout_ms, ROUND_ALLOWANCE_MS);
+    exchange.duplicate_after_outlier();
     exchange.skip_to_round(FIRST_TAG_ROUND);
     let (candidates, silent_peers) = match has_candidates {
         true => compute_candidates(job, assignment, &mut exchange, rows).await,

@@ -87,18 +87,25 @@ fn liar_that_reports_corruption_delays_no_breach() {
     });
 }
 
-#[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_despite_corruption_and_a_withholding_auditor() {
+/// One auditor withholds all messages, and another has corrupt inputs.
+fn assert_breach_is_timely_with_withholder(seed: u64, firm_count: usize) {
     let liar = JobLiar { behaviour: JobBehaviour::WithheldFragments, probability: 1.0 };
-    for seed in 0..8 {
-        let job_liars = [(AuditorId(6), liar)].into();
-        let config = Config { job_liars, max_link_delay_ms: 60, ..create_config(seed, 8) };
-        let mut harness = corrupt_locked_inputs(config, &[3]);
-        let start_ms = harness.simulation.now_ms();
-        harness.wait_until(|it| !it.reports.is_empty());
-        let breach_delay_ms =
-            Schedule::default().checkpoint_interval_ms + harness.simulation.now_ms() - start_ms;
-        assert!(breach_delay_ms < 60_000, "breach_delay_ms is {breach_delay_ms}");
-    }
+    let job_liars = [(AuditorId(6), liar)].into();
+    let config = Config { job_liars, max_link_delay_ms: 60, ..create_config(seed, firm_count) };
+    let mut harness = corrupt_locked_inputs(config, &[3]);
+    let start_ms = harness.simulation.now_ms();
+    harness.wait_until(|it| !it.reports.is_empty());
+    let breach_delay_ms =
+        Schedule::default().checkpoint_interval_ms + harness.simulation.now_ms() - start_ms;
+    assert!(breach_delay_ms < 60_000, "breach_delay_ms is {breach_delay_ms}");
+}
+
+#[test]
+fn breach_shows_within_sixty_seconds_despite_corruption_and_a_withholding_auditor() {
+    sweep_seeds(&[0, 1, 2, 3, 4, 5, 6, 7], |seed| assert_breach_is_timely_with_withholder(seed, 8));
+}
+
+#[test]
+fn breach_shows_within_sixty_seconds_despite_corruption_and_a_withholder_among_twelve_firms() {
+    sweep_seeds(&[0, 1], |seed| assert_breach_is_timely_with_withholder(seed, 12));
 }

@@ -51,17 +51,29 @@ fn breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers
     sweep_seeds(&Vec::from_iter(0..20), |seed| assert_breach_is_timely(seed, 150));
 }
 
+/// Crashes a member `crash_delay_ms` after the challenge of the checkpoint that covers the breach.
+fn assert_breach_is_timely_after_own_crash(seed: u64, crash_delay_ms: u64) {
+    let mut harness = start_computation(seed, 150);
+    harness.pay_total(24);
+    let start_ms = harness.simulation.now_ms();
+    harness.wait_until(|it| {
+        let attempt = it.list_attempts().pop().unwrap();
+        !it.reports.is_empty() && attempt.challenge_beacon.is_some() && attempt.totals.is_none()
+    });
+    harness.run_for(crash_delay_ms);
+    assert_breach_is_timely_after_crash(&mut harness, start_ms);
+}
+
 #[test]
 fn breach_shows_within_sixty_seconds_after_a_crash_in_its_own_checkpoint() {
     sweep_seeds(&Vec::from_iter(0..20), |seed| {
-        let mut harness = start_computation(seed, 150);
-        harness.pay_total(24);
-        let start_ms = harness.simulation.now_ms();
-        harness.wait_until(|it| {
-            let attempt = it.list_attempts().pop().unwrap();
-            !it.reports.is_empty() && attempt.challenge_beacon.is_some() && attempt.totals.is_none()
-        });
-        harness.run_for(12_000);
-        assert_breach_is_timely_after_crash(&mut harness, start_ms);
+        assert_breach_is_timely_after_own_crash(seed, 12_000)
+    });
+}
+
+#[test]
+fn breach_shows_within_sixty_seconds_after_a_crash_at_any_time_of_its_own_computation() {
+    sweep_seeds(&[1, 3, 5, 7], |seed| {
+        assert_breach_is_timely_after_own_crash(seed, seed % 8 * 1000)
     });
 }

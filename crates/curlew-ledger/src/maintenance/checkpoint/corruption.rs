@@ -19,12 +19,26 @@ pub(super) struct CorruptionRepairs {
     /// Each auditor whose repair was requested, with [`Task::uses_fallback`] at the time. A liar that keeps
     /// reporting corruption gets no further one.
     requested: BTreeSet<(AuditorId, bool)>,
+    /// The dealers without reported corruption that the latest attempt with disagreeing runs has left out.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    excluded_dealers: Vec<AuditorId>,
 }
 
 impl CorruptionRepairs {
-    pub(super) fn record_inconsistent_runs(&mut self, context: &Context<'_>, suspect_count: usize) {
+    pub(super) fn record_inconsistent_runs(
+        &mut self,
+        context: &Context<'_>,
+        suspect_count: usize,
+        excluded_dealers: &[AuditorId],
+        resharing: &Resharing,
+    ) {
         if context.network.protocol().attributes_job_faults {
             self.suspect_count += suspect_count as u64;
+        }
+        if context.network.protocol().repairs_corruption_early {
+            let corrupt = resharing.list_corrupt();
+            self.excluded_dealers = excluded_dealers.to_vec();
+            self.excluded_dealers.retain(|dealer| !corrupt.contains(dealer));
         }
     }
 }
@@ -37,11 +51,13 @@ impl Checkpoints {
         task: &mut Task,
         resharing: &mut Resharing,
     ) {
-        let CorruptionRepairs { suspect_count, requested } = &mut task.corruption_repairs;
-        // Excluding a sole suspect is faster than a repair. After a timeout, the row that cannot move would
-        // also stall the repair of each further auditor.
-        if *suspect_count <= 1 || task.retry.repair.is_some() || task.retry.repair_timeout_count > 0
-        {
+        let CorruptionRepairs { suspect_count, requested, excluded_dealers } =
+            &mut task.corruption_repairs;
+        // Excluding a sole suspect is faster than a repair, unless it is the second excluded firm, which leaves
+        // rows with 5 holders. After a timeout, the row that cannot move would also stall the repair of each
+        // further auditor.
+        let prefers_exclusion = *suspect_count <= 1 && excluded_dealers.is_empty();
+        if prefers_exclusion || task.retry.repair.is_some() || task.retry.repair_timeout_count > 0 {
             return;
         }
         let (base, now_ms) = (self.get_base(task.uses_fallback), context.now.time_ms);
@@ -53,8 +69,13 @@ impl Checkpoints {
         for auditor in resharing.list_corrupt() {
             let key = (auditor, task.uses_fallback);
             if !requested.contains(&key)
-                && let Some(campaign) =
-                    resharing.prioritize_corruption_repair(context, auditor, &inputs, deadline)
+                && let Some(campaign) = resharing.prioritize_corruption_repair(
+                    context,
+                    auditor,
+                    &inputs,
+                    excluded_dealers,
+                    deadline,
+                )
             {
                 requested.insert(key);
                 task.retry.repair = Some((

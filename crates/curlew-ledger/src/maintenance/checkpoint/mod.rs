@@ -350,7 +350,12 @@ impl Checkpoints {
             Outcome::MissingHolders(missing_holders) => Some(missing_holders),
             Outcome::MissingRows => Some(MissingHolders { in_totals: true, in_flows: true }),
             Outcome::InconsistentRuns { suspect_count } => {
-                task.corruption_repairs.record_inconsistent_runs(context, suspect_count);
+                task.corruption_repairs.record_inconsistent_runs(
+                    context,
+                    suspect_count,
+                    &excluded_dealers,
+                    resharing,
+                );
                 None
             }
             Outcome::Failed => None,

@@ -422,6 +422,14 @@ impl Campaign {
             u32::from(is_request) + u32::from(is_request && avoided.any(|it| it == Some(firm)))
         };
         task.schedule_retry(context.now.time_ms, progress, get_initial_score);
+        // During a backoff, another campaign would lock the rows and wait for the same firm.
+        if context.network.protocol().retries_exclusions_at_once
+            && self.scope.deadline.is_some()
+            && matches!(task.details.strategy, Strategy::ExcludeFirm(_))
+            && !task.is_stalled()
+        {
+            task.retry.due_ms = context.now.time_ms;
+        }
         self.retries.push(task);
     }
 }

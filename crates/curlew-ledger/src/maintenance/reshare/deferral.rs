@@ -48,12 +48,13 @@ impl Resharing {
     }
 
     /// Requests the part in `ranges` of the repair of the corruption of `auditor`, with a checkpoint's
-    /// `deadline`. Returns `None` if no corruption is recorded there.
+    /// `deadline`. The rows of `avoided` there move too. Returns `None` if no corruption is recorded there.
     pub(crate) fn prioritize_corruption_repair(
         &mut self,
         context: &Context<'_>,
         auditor: AuditorId,
         ranges: &[Range<u64>],
+        avoided: &[AuditorId],
         deadline: (u64, RepairMode),
     ) -> Option<CampaignId> {
         let running =
@@ -72,7 +73,7 @@ impl Resharing {
         let scope = Scope {
             ranges,
             deadline: Some(deadline),
-            ..self.create_full_scope(context, Vec::new())
+            ..self.create_full_scope(context, avoided.to_vec())
         };
         Some(self.start_campaign(context, Purpose::Request, scope, losses))
     }
