@@ -74,3 +74,8 @@ takes that delay for a queue.
 Came: one record for each undecided batch, a round trip for each auditor, the messages `Ping` and `Pong`, and no timer beyond the tick and the
 submission's. Went: the window in payments and its path estimate. The bytes of submissions (3% at class 12) and of substitutes' deals are not
 counted; they act through the delay.
+
+## Refusals in an outage
+
+The first version shrank the window for every batch that ran into the deadline. With 5 of 10 auditors stopped, a file of 600 payments then took 57 s to be refused, against 10 s in 0.3.0.
+A batch with fewer than 6 connected holders, whose pings were answered, now doubles the window instead: 18 s. Each figure is one run on a busy machine.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_follower::pacing::Now;
+use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
 
 use super::round_trips::RoundTrips;
@@ -70,6 +71,11 @@ impl Probe {
     /// Whether most holders lack their deals, which no minority of faulty ones can feign.
     fn is_queued(&self) -> bool {
         2 * self.awaited.len() > self.holder_count
+    }
+
+    /// Whether the deals left in time, but too few holders were connected for any acceptance.
+    fn shows_outage(&self) -> bool {
+        self.holder_count < ACCEPTANCE_QUORUM && !self.has_timed_out && !self.is_queued()
     }
 }
 
@@ -198,7 +204,13 @@ impl CongestionController {
                 .max(queueing_ms / MAX_DELAY_MS);
             let slack = (1.0 - relative_delay).max(-1.0);
             // No bound follows from the window, so the batches of one round do not compound.
-            if slack < 0.0 {
+            if !is_accepted && flight.probe.as_ref().is_some_and(Probe::shows_outage) {
+                // The delay says nothing about the load, and a small window would delay the refusals.
+                let bound = 2.0 * flight.peak_bytes;
+                self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
+                self.pacing_delay_ms = 0.0;
+                return self.finish_flight(batch);
+            } else if slack < 0.0 {
                 // The delay may be that of a stalled process, so only a timeout of the uplink goes lower.
                 let bound = (flight.peak_bytes * (1.0 + slack / 2.0)).max(self.initial_bytes / 2.0);
                 self.window_bytes = self.window_bytes.min(bound);
@@ -213,7 +225,11 @@ impl CongestionController {
             self.flights.values_mut().for_each(|it| it.least_slack = it.least_slack.min(slack));
             self.pacing_delay_ms = (delay_ms as f64).min(MAX_PACING_DELAY_MS);
         }
-        let flight = is_finished.then(|| self.flights.remove(&batch))??;
+        is_finished.then(|| self.finish_flight(batch))?
+    }
+
+    fn finish_flight(&mut self, batch: u64) -> Option<UplinkTimeout> {
+        let flight = self.flights.remove(&batch)?;
         let probe =
             flight.probe.filter(|probe| probe.has_timed_out && flight.undecided_count > 0)?;
         Some(UplinkTimeout {
@@ -303,13 +319,15 @@ mod tests {
     struct Harness {
         controller: CongestionController,
         now: Now,
+        /// The connected holders of each batch.
+        holder_count: u16,
     }
 
     impl Harness {
         fn new(round_trip_ms: u64) -> Self {
             let mut controller = CongestionController::new(3000, 1);
             controller.handle_pong(round_trip_ms, AuditorId(0), 0);
-            Self { controller, now: Now::default() }
+            Self { controller, now: Now::default(), holder_count: 10 }
         }
 
         fn advance(&mut self, duration_ms: u64, block_count: u64) {
@@ -336,9 +354,10 @@ mod tests {
             }
         }
 
-        /// Orders a full window for the holders 0 to 9, of which `reply_count` answer the probe, and refuses it.
+        /// Orders a full window for the holders, of which `reply_count` answer the probe, and refuses it.
         fn refuse_window(&mut self, reply_count: u16) -> Option<UplinkTimeout> {
-            let list_holders = |_| Some((0..10).map(AuditorId).collect());
+            let holder_count = self.holder_count;
+            let list_holders = |_| Some((0..holder_count).map(AuditorId).collect());
             self.controller.record_ordering(self.now, 0, 100, self.get_window(), 0);
             for _ in 0..30 {
                 self.advance(100, 1);
@@ -431,6 +450,17 @@ mod tests {
             harness.controller.handle_tick(now_ms, 0, list_holders);
             assert_eq!(harness.get_window(), expected_bytes);
         }
+    }
+
+    #[test]
+    fn outage_of_the_auditors_opens_the_window_unless_the_uplink_times_out() {
+        let mut harness = Harness { holder_count: 5, ..Harness::new(0) };
+        for expected_mib in [8, 16, 32] {
+            assert!(harness.refuse_window(5).is_none());
+            assert_eq!(harness.get_window(), expected_mib << 20);
+        }
+        assert!(harness.refuse_window(2).is_some());
+        assert_eq!(harness.get_window(), 2 << 20);
     }
 
     #[test]
