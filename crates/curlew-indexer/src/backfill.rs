@@ -30,9 +30,13 @@ impl Stored<'_> for RecordingProgress {
 }
 
 impl Index {
-    /// Whether the index itself has every re-audit verdict of the blocks that it covers.
-    pub fn has_all_reaudit_recordings(&self) -> io::Result<bool> {
-        Ok(self.find_missing_recordings()?.is_none() || self.list_reaudits()?.is_empty())
+    /// Returns the position from which the index itself has every re-audit verdict of the blocks that it
+    /// covers. An imported segment has no verdict of a later position, so those need no download.
+    pub fn get_first_reaudit_position(&self) -> io::Result<u64> {
+        Ok(match self.find_missing_recordings()? {
+            Some((header, _)) if !self.list_reaudits()?.is_empty() => header.next_position,
+            _ => 0,
+        })
     }
 
     /// Returns the imported segment, and the key from which the index may lack its recordings.

@@ -144,13 +144,15 @@ async fn read_reaudits(
     }
     let is_recent = backend.wait_for_query(query_id).await.is_ok();
     let read = move |index: &Index| {
-        let incomplete = !(is_recent && index.has_all_reaudit_recordings()?);
+        let first_position = index.get_first_reaudit_position()?;
         // Only the positions select re-audit verdicts.
         let create_entry = |position| ListedTransaction::new(position, MemberId(0), 0, None);
         let listed =
             add_reaudits(index, encoding_start, positions.into_iter().map(create_entry).collect())?;
-        let mark =
-            |it: ListedTransaction| (it.position, LatestReaudits { incomplete, ..it.reaudits });
+        let mark = |it: ListedTransaction| {
+            let incomplete = !is_recent || it.position < first_position;
+            (it.position, LatestReaudits { incomplete, ..it.reaudits })
+        };
         Ok(listed.into_iter().map(mark).collect())
     };
     backend.read_index(read).await.unwrap_or_default()

@@ -47,15 +47,22 @@ pub(super) async fn wait_for_batches(
 /// Downloads what the index lacks, once no further import can start.
 pub(super) async fn run_backfill(mut backend: Backend) -> Option<()> {
     backend.driver.has_complete_index.wait_for(|&is_complete| is_complete).await.ok()?;
-    while let Err(error) = download_history(&backend).await {
-        warn!(%error, "cannot download the history before the gateway's start");
-        sleep(RETRY_DELAY).await;
-    }
+    // The recordings reach back to the genesis, and an error in an old segment must not delay recent batches.
+    tokio::join!(
+        retry_download(|| download_recordings(&backend)),
+        retry_download(|| download_batches(&backend)),
+    );
     Some(())
 }
 
-async fn download_history(backend: &Backend) -> Result<(), BackendError> {
-    tokio::try_join!(download_recordings(backend), download_batches(backend)).map(drop)
+async fn retry_download<Download>(download: impl Fn() -> Download)
+where
+    Download: Future<Output = Result<(), BackendError>>,
+{
+    while let Err(error) = download().await {
+        warn!(%error, "cannot download the history before the gateway's start");
+        sleep(RETRY_DELAY).await;
+    }
 }
 
 async fn wait_for_buffer(backend: &Backend) {
