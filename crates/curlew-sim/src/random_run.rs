@@ -6,6 +6,7 @@ use std::ops::Range;
 use curlew_history::{PROMISED_COMMITTEE_SIZE, VERDICT_TIMEOUT_MS};
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
+use curlew_messages::firm_counts::MIN_AUDITING_FIRM_COUNT;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reaudit::Rule;
 use curlew_messages::maintenance::{Departure, Motion};
@@ -138,7 +139,10 @@ fn run_random_schedule(
                 let date = ended_dates.pop_front().expect("a date ends before it closes");
                 simulation.approve_motion(&Motion::CloseDay(date));
             }
-            Action::ChangeAuditors { joiner_count, leavers, departure } => {
+            Action::ChangeAuditors { joiner_count, leavers, mut departure } => {
+                if let Departure::Loss { is_forced } = &mut departure {
+                    *is_forced |= joiner_count == 0 && leaves_too_few_firms(&simulation, &leavers);
+                }
                 simulation.change_auditors(joiner_count, &leavers, departure);
             }
             Action::AddMember(member) => simulation.add_member(member),
@@ -175,6 +179,13 @@ fn run_random_schedule(
     simulation.record_reaudits();
     simulation.record_holder_counts();
     simulation.finish()
+}
+
+/// Whether the ledger refuses an unforced loss of `leavers` for the number of firms that would remain.
+fn leaves_too_few_firms(simulation: &Simulation, leavers: &[AuditorId]) -> bool {
+    let firm_count = simulation.count_firms(|id| simulation.is_active(id));
+    simulation.count_firms(|id| simulation.is_active(id) && !leavers.contains(&id))
+        < firm_count.min(MIN_AUDITING_FIRM_COUNT)
 }
 
 /// Submits a payment if the network must accept one, and waits for quiescence.

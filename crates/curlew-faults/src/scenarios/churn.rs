@@ -8,6 +8,7 @@ use curlew_client::api::HolderCounts;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_devnet::cluster::{Node, Role};
 use curlew_history::Event;
+use curlew_messages::firm_counts::MIN_AUDITING_FIRM_COUNT;
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -140,7 +141,7 @@ pub async fn run_four_holders(testbed: &mut Testbed) -> anyhow::Result<()> {
 
     testbed.destroy_nodes(&lost).await?;
     testbed.start_behaviour(liar, "wrong-shares").await?;
-    let departure = Departure::Loss { is_forced: false };
+    let departure = Departure::Loss { is_forced: firm_count - 3 < MIN_AUDITING_FIRM_COUNT };
     let change = AuditorChange { joiners: Vec::new(), leavers, departure };
     testbed.connect_operators().await?.approve_motion(Motion::ChangeAuditors(change)).await?;
     testbed.update_roster().await?;

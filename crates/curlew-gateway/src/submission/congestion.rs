@@ -426,6 +426,14 @@ mod tests {
     }
 
     #[test]
+    fn full_window_reaches_its_bound_within_a_few_slow_blocks() {
+        let mut harness = Harness::new(0);
+        harness.controller.window_bytes = MAX_WINDOW_BYTES / 8.0;
+        (0..6).for_each(|_| harness.run_round(harness.get_window(), 1, 500, 2));
+        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
+    }
+
+    #[test]
     fn unused_window_does_not_grow() {
         let mut harness = Harness::new(0);
         (0..10_000).for_each(|_| harness.run_round(20 * PAYMENT_BYTES, 2, 100, 2));

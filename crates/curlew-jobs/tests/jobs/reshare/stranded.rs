@@ -4,7 +4,7 @@ use curlew_messages::NodeId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Purpose;
-use curlew_messages::maintenance::{Departure, DiskFinding, DiskReport};
+use curlew_messages::maintenance::{Departure, DiskFinding, DiskReport, RetirementWait};
 
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors, erase_disks, run_until};
@@ -22,18 +22,29 @@ fn start_with_stranded_row() -> (Network, AuditorId, Vec<AuditorId>) {
 
 #[test]
 fn drain_waits_for_an_absent_auditor_only_if_the_leaver_holds_the_row() {
-    let (mut network, holder, others) = start_with_stranded_row();
-    let simulation = &mut network.simulation;
-    crash_auditors(simulation, &others[..1]);
-    for leaver in [holder, others[1]] {
-        simulation.change_auditors(0, &[leaver], Departure::Drain);
-        simulation.run_for(1000);
+    for is_former_holder in [false, true] {
+        let (mut network, holder, others) = start_with_stranded_row();
+        let simulation = &mut network.simulation;
+        let committee = simulation.list_rows()[&1][0].1.info.committee;
+        let has_row = |id| !simulation.get_vault(id).list_all_rows().is_empty();
+        let (_, former_holder) = committee.seats().find(|&(_, id)| !has_row(id)).unwrap();
+        let other_leaver = if is_former_holder { former_holder } else { others[1] };
+        crash_auditors(simulation, &others[..1]);
+        for leaver in [holder, other_leaver] {
+            simulation.change_auditors(0, &[leaver], Departure::Drain);
+            simulation.run_for(1000);
+        }
+        // The drain of a former holder ends too, but its lost disk may have the stranded row.
+        assert!(run_until(simulation, TIMEOUT_MS, |it| match is_former_holder {
+            true => it.get_status().leavers.contains(&(other_leaver, RetirementWait::LostDisk)),
+            false => !it.network().is_current(NodeId::Auditor(other_leaver)),
+        }));
+        let campaigns = simulation.get_status().campaigns;
+        let [drain, other_drain] = [holder, other_leaver]
+            .map(|id| campaigns.iter().find(|it| it.purpose == Purpose::Drain(vec![id])).unwrap());
+        assert_eq!((drain.end_time_ms, drain.exception_count), (None, 1));
+        assert!(other_drain.end_time_ms.is_some(), "is_former_holder = {is_former_holder}");
     }
-    let leaver = NodeId::Auditor(others[1]);
-    assert!(run_until(simulation, TIMEOUT_MS, |it| !it.network().is_current(leaver)));
-    let campaigns = simulation.get_status().campaigns;
-    let drain = campaigns.iter().find(|it| it.purpose == Purpose::Drain(vec![holder])).unwrap();
-    assert_eq!((drain.end_time_ms, drain.exception_count), (None, 1));
 }
 
 #[test]
