@@ -184,6 +184,16 @@ impl Simulation {
         self.config.replica_count = self.config.replica_count.max(replica_count);
     }
 
+    /// Does what `curlew gateway restore-advices` does with `advices`, which are positions and key tags.
+    pub fn restore_advices(&mut self, gateway: NodeId, advices: &[(u64, Tag)]) {
+        let log = &mut self.get_gateway_node(gateway).advice_log;
+        log.gap = None;
+        for &(position, key_tag) in advices {
+            let transaction = log.positions.get(&position).and_then(|it| it.1);
+            log.positions.insert(position, (AdviceMark::Confirmed(key_tag), transaction));
+        }
+    }
+
     pub(crate) fn start_gateway(&mut self, gateway: NodeId) {
         let (member, own) = gateway.as_replica().expect("the node is a gateway");
         let replicas = ReplicaConfig { own, count: self.config.list_replicas(member).len() };

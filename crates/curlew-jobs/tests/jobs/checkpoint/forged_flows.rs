@@ -1,5 +1,6 @@
 //! A member that gives the key of its group to lying holders of an unfolded payment.
 
+use curlew_api::StatementCheck;
 use curlew_crypto::Extension;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
@@ -36,6 +37,15 @@ fn breach_that_its_member_and_two_liars_remove_from_a_flow_gets_no_unmarked_pass
 /// Has [`GROUP`] and `liar_count` liars change a payment to member 1 while `crashed_count` of its honest
 /// holders are down. Members 1 and 2 file true statements. Returns their final verdicts.
 fn close_with_changed_payment(liar_count: usize, crashed_count: usize) -> [DailyVerdict; 2] {
+    check_and_file_statements(liar_count, crashed_count).0
+}
+
+/// Like [`close_with_changed_payment`], and also returns whether each statement matched its member's totals
+/// before it was filed, if the gateway had those.
+fn check_and_file_statements(
+    liar_count: usize,
+    crashed_count: usize,
+) -> ([DailyVerdict; 2], [Option<bool>; 2]) {
     let mut harness = Harness::start(create_config(0, 12));
     let position = harness.pay([(GROUP, 1, 1000)])[0];
     let groups = [1, 2].map(|member| Group { member: MemberId(member), ..GROUP });
@@ -49,6 +59,10 @@ fn close_with_changed_payment(liar_count: usize, crashed_count: usize) -> [Daily
     simulation.approve_motion(&Motion::CutOffDay(DATE));
     assert!(run_until(simulation, 60_000, |it| it.has_fixed_totals(DATE)));
     simulation.run_for(1000);
+    let matches = statements.each_ref().map(|statement| {
+        let totals = simulation.get_totals(statement.member, DATE).ok()?;
+        Some(StatementCheck::new(statement, &totals).matches_totals)
+    });
     statements.iter().for_each(|statement| _ = simulation.submit_statement(statement));
     simulation.run_for(3000);
     simulation.approve_motion(&Motion::CloseDay(DATE));
@@ -57,7 +71,9 @@ fn close_with_changed_payment(liar_count: usize, crashed_count: usize) -> [Daily
         MaintenanceEvent::Checkpointed(it) if it.report.closed_date.is_some() => Some(&it.report),
         _ => None,
     });
-    groups.map(|group| *report.unwrap().verdicts.iter().find(|it| it.group == group).unwrap())
+    let find_verdict =
+        |group| *report.unwrap().verdicts.iter().find(|it| it.group == group).unwrap();
+    (groups.map(find_verdict), matches)
 }
 
 #[test]
@@ -131,8 +147,11 @@ fn two_liars_with_wrong_shares_mark_no_wrong_statement() {
     }
 }
 
+/// This is beyond the bound of 2 lying firms: the 3 honest shares equal those of an honest payment.
 #[test]
-#[should_panic(expected = "a true statement fails without a mark")]
-fn known_issue_member_and_three_lying_firms_fail_no_statement_without_a_mark() {
-    assert_no_unmarked_failure(3, 1);
+fn member_and_three_lying_firms_fail_only_a_receiver_whose_totals_show_it_first() {
+    let (verdicts, matches) = check_and_file_statements(3, 1);
+    assert_eq!(matches, [Some(false), Some(true)]);
+    let actual = verdicts.map(|it| (it.conservation, it.unverified));
+    assert_eq!(actual, [(Some(false), RuleMarks::None), (Some(true), RuleMarks::None)]);
 }

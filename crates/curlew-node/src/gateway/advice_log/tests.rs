@@ -287,6 +287,21 @@ fn earlier_positions_are_unknown_once_the_majority_has_changed() {
 }
 
 #[test]
+fn removal_of_other_processes_keeps_the_receipt_of_a_confirmed_mark() {
+    let replicas = ReplicaConfig { own: ReplicaId(0), count: 3 };
+    let mut fixture = Fixture { replicas, ..Fixture::create() };
+    let log = fixture.start_log().unwrap();
+    assert_eq!(log.grant_with_key(150, "a"), First);
+    log.apply_commands(&[AdviceCommand::Confirm(150)]).unwrap();
+    drop(log);
+    fixture.replicas.count = 1;
+    let log = fixture.start_log().unwrap();
+    let actual = [(150, "a"), (150, "b"), (151, "a")]
+        .map(|(position, key)| log.grant_with_key(position, key));
+    assert_eq!(actual, [Retried, Repeated, Unknown]);
+}
+
+#[test]
 fn process_that_has_missed_another_majority_refuses_earlier_positions_until_it_is_restored() {
     for (intermediate_count, expected) in [(3, First), (1, Unknown), (7, Unknown)] {
         let replicas = ReplicaConfig { own: ReplicaId(1), count: 3 };

@@ -2,13 +2,14 @@
 
 use curlew_api::{PaymentState, Verdicts, Wait};
 use curlew_gateway::{Request, Response};
+use curlew_history::{Event, Promise};
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use curlew_messages::message::Message;
 use curlew_messages::report::SignedVote;
 use curlew_messages::{AuditorId, NodeId, codec};
 use curlew_rules::Outcome;
-use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
+use curlew_sim::{Config, DiskState, Fault, FaultId, Invariant, Simulation};
 
 use crate::support::*;
 
@@ -237,11 +238,37 @@ fn gateway_disk_has_a_served_verdict_recorded_without_its_holders() {
 }
 
 #[test]
-#[should_panic(expected = "the listing lacks the served verdict")]
-fn known_issue_served_verdict_is_listed_although_every_disk_with_its_votes_is_unreachable() {
-    let (mut simulation, _, served) = serve_without_ledger_nodes(DiskState::Empty);
+fn served_verdict_is_unknown_only_while_every_disk_with_its_votes_is_unreachable() {
+    let (mut simulation, payment, served) = serve_without_ledger_nodes(DiskState::Empty);
     let actual = simulation.request_listing(MEMBER, 1).unwrap().transactions[0].verdicts;
-    assert_eq!(actual, served.get_verdicts(), "the listing lacks the served verdict");
+    assert_eq!(actual, Verdicts::UNKNOWN);
+    assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), None);
+    simulation.end_all_faults();
+    simulation.run_for(10_000);
+    assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), Some(served));
+    let actual = simulation.request_listing(MEMBER, 1).unwrap().transactions[0].verdicts;
+    assert_eq!(actual, served.get_verdicts());
+
+    // The history's checker counts `unknown` as a regression. No answer after the verdict is `pending`.
+    let result = simulation.finish();
+    let regression = Invariant::History(Promise::NoRegression);
+    assert!(
+        result.violations.iter().all(|it| it.invariant == regression),
+        "{:?}",
+        result.violations
+    );
+    let answers = result.history.iter().filter_map(|record| match &record.event {
+        Event::State { state: Some(state), .. } if state.get_position() == Some(1) => {
+            Some(state.get_verdicts())
+        }
+        Event::Listing { gateway, page, .. } if gateway == "m01" => {
+            page.transactions.iter().find(|it| it.position == 1).map(|it| it.verdicts)
+        }
+        _ => None,
+    });
+    let mut answers = Vec::from_iter(answers.skip_while(|it| it.to_outcome().is_none()));
+    answers.dedup();
+    assert_eq!(answers, [actual, Verdicts::UNKNOWN, actual]);
 }
 
 #[test]

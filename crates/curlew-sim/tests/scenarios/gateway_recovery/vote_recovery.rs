@@ -1,7 +1,7 @@
 //! In a ledger stall, a verdict does not depend on the gateway process that dealt its transaction.
 
 use curlew_api::{PaymentState, Wait};
-use curlew_gateway::{Request, Response};
+use curlew_gateway::{Rejection, Request, Response};
 use curlew_messages::message::Message;
 use curlew_messages::verdict_votes::HeldBatch;
 use curlew_messages::{AuditorId, NodeId, codec};
@@ -76,8 +76,22 @@ fn verdict_arrives_in_a_stall_after_a_restart_of_the_dealing_gateway() {
     }
 }
 
+/// Checks that a lookup and a repetition of `payment` get 503, and its verdict once the ledger nodes return.
+#[track_caller]
+fn assert_unavailable_until_recovery(mut simulation: Simulation, payment: usize) {
+    let tagged = simulation.get_payment(payment).clone();
+    for request in [Request::FindPayment(tagged.id_tag), Request::SubmitPayments(vec![tagged])] {
+        let result = simulation.execute_request(GATEWAY, request);
+        assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");
+    }
+    simulation.end_all_faults();
+    simulation.run_for(20_000);
+    assert_served(&mut simulation, GATEWAY, payment);
+    assert_clean(simulation);
+}
+
 /// Restarts the auditors, and the gateway with `disk_state`, while every ledger node is down.
-fn check_restart_without_ledger_nodes(disk_state: DiskState) {
+fn restart_without_ledger_nodes(disk_state: DiskState) -> (Simulation, usize) {
     let mut simulation = start_simulation(Config::new(0, 7));
     let (payment, _) = accept_without_verdict(&mut simulation);
     simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current));
@@ -87,19 +101,20 @@ fn check_restart_without_ledger_nodes(disk_state: DiskState) {
     restart_nodes(&mut simulation, vec![GATEWAY], disk_state);
     deliver_all_frames(&mut simulation);
     simulation.run_for(20_000);
+    (simulation, payment)
+}
+
+#[test]
+fn verdict_arrives_after_a_power_loss_from_which_no_ledger_node_returns() {
+    let (mut simulation, payment) = restart_without_ledger_nodes(DiskState::Current);
     assert_served(&mut simulation, GATEWAY, payment);
     assert_clean(simulation);
 }
 
 #[test]
-fn verdict_arrives_after_a_power_loss_from_which_no_ledger_node_returns() {
-    check_restart_without_ledger_nodes(DiskState::Current);
-}
-
-#[test]
-#[should_panic(expected = "has no verdict")]
-fn known_issue_gateway_without_its_index_and_any_ledger_node_serves_the_verdict() {
-    check_restart_without_ledger_nodes(DiskState::Empty);
+fn gateway_without_its_index_is_unavailable_until_the_ledger_nodes_return() {
+    let (simulation, payment) = restart_without_ledger_nodes(DiskState::Empty);
+    assert_unavailable_until_recovery(simulation, payment);
 }
 
 #[test]
@@ -130,8 +145,7 @@ fn verdict_arrives_after_a_power_loss_at_the_instant_of_the_reported_acceptance(
 }
 
 #[test]
-#[should_panic(expected = "has no verdict")]
-fn known_issue_gateway_without_any_ledger_node_serves_an_unflushed_verdict_again() {
+fn unflushed_verdict_is_unavailable_until_the_ledger_nodes_return() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let payment = submit_payment(&mut simulation, MEMBER);
     wait_for_state(&mut simulation, payment, Wait::Verdict);
@@ -140,7 +154,7 @@ fn known_issue_gateway_without_any_ledger_node_serves_an_unflushed_verdict_again
     // Each crash loses a random suffix of the unflushed writes.
     (0..10).for_each(|_| restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Current));
     simulation.run_for(20_000);
-    assert_served(&mut simulation, GATEWAY, payment);
+    assert_unavailable_until_recovery(simulation, payment);
 }
 
 #[test]

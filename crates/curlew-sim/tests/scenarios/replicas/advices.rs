@@ -219,18 +219,27 @@ fn retry_gets_its_receipt_after_new_processes_restart_without_a_restore() {
     assert_eq!(actual, Some(Retried), "the retry has no receipt");
 }
 
-#[test]
-#[should_panic(expected = "the retry has no receipt")]
-fn known_issue_retry_gets_its_receipt_after_most_logs_are_lost() {
-    let mut simulation = add_processes_after_acceptance();
-    restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Empty);
-    let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
-    assert_eq!(actual, Some(Retried), "the retry has no receipt");
+/// Position 7 was accepted with key 1. No key gets a receipt until the logs of `replicas` are restored, and
+/// then only that one.
+#[track_caller]
+fn assert_unknown_until_restoration(mut simulation: Simulation, replicas: &[NodeId]) {
+    assert_eq!(present_with_key(&mut simulation, GATEWAY, (7, 1)), Some(Unknown));
+    let replay = present_with_key(&mut simulation, GATEWAY, (7, 2));
+    assert!(matches!(replay, Some(Unknown | Repeated)), "{replay:?}");
+    replicas.iter().for_each(|&it| simulation.restore_advices(it, &[(7, Tag([1; _]))]));
+    let actual = [(7, 1), (7, 2), (8, 2)].map(|it| present_with_key(&mut simulation, GATEWAY, it));
+    assert_eq!(actual, [Retried, Repeated, First].map(Some));
 }
 
 #[test]
-#[should_panic(expected = "the retry has no receipt")]
-fn known_issue_retry_gets_its_receipt_after_processes_are_removed() {
+fn retry_waits_for_a_restoration_after_most_logs_are_lost() {
+    let mut simulation = add_processes_after_acceptance();
+    restart_processes(&mut simulation, &REPLICAS[1..], DiskState::Empty);
+    assert_unknown_until_restoration(simulation, &REPLICAS[1..]);
+}
+
+#[test]
+fn retry_waits_for_a_restoration_after_the_processes_with_its_marks_are_removed() {
     let mut simulation = start_replicas();
     // The simulated log does not compare process counts. After a removal the real one acts like a lost log.
     let absence = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
@@ -240,9 +249,7 @@ fn known_issue_retry_gets_its_receipt_after_processes_are_removed() {
     simulation.reduce_replica_count(1);
     simulation.end_fault(absence);
     simulation.run_for(5000);
-    let actual = present_with_key(&mut simulation, GATEWAY, (7, 1));
-    assert!(matches!(actual, Some(Retried | Unknown)), "{actual:?}");
-    assert_eq!(actual, Some(Retried), "the retry has no receipt");
+    assert_unknown_until_restoration(simulation, &[GATEWAY]);
 }
 
 #[test]

@@ -1,0 +1,44 @@
+# Review of the tests that changed for 0.4.0
+
+A model that wrote none of the changes compared every test function and helper of 05534e60 with its successor, and with the authors' lists of changed tests.
+It read the code, and ran only the tests that it changed. It found no changed seed or timeout of a fault test, apart from the rows below.
+
+## Strictness that was lost, and is restored
+
+| test | loss | listed by its author | now |
+| --- | --- | --- | --- |
+| random seeds | The ledger now refuses an unforced loss that leaves under 9 auditing firms, so such a drawn loss did nothing. That hit 2 of the 40 fixed seeds, 24 and 36. | no | It is forced in exactly that case. Both seeds pass. |
+| fault scenario `churn/four-holders` | By the same rule, it could no longer run with 10 or 11 firms. | no | It forces the loss below 12 firms. Not rerun. |
+| `drain_waits_for_an_absent_auditor_only_if_the_leaver_holds_the_row` | The second leaver was no longer a former holder. | yes | It runs both cases. The former holder's drain must end. |
+| `full_window_reaches_its_bound_*` | Its successor has only fast blocks. | in part | The case of 500 ms for 2 blocks is back, from 1/8 of the bound in 6 rounds. |
+
+## Weaker because the product changed
+
+- With auditors in exactly 7 firms, a liar now blocks the repair of a row with 5 holders until an eighth firm runs. Before, the row moved, with a mark. The tests assert the wait and the later repair.
+- A random seed with 7 firms and a withholder accepts no payment now, so it tests less than before.
+- A stopped leaver is not retired, and an array is not atomic. The successors of their tests keep the faults.
+- `distance_does_not_shrink_the_window` has 10 rounds in place of 6, from a window that is 32 times smaller.
+- `advice_fails_if_one_share_is_off_the_cubic` runs only under protocol version 3.
+
+## The download of re-audit verdicts for advice receipts
+
+| attack | result |
+| --- | --- |
+| A request names the receiver. | No. The download starts with the gateway and copies every recording in key order. A receipt reads only the local index, and waits for the periodic recency query, which is sent anyway. |
+| The gateway's start grows with the history. | Readiness does not wait for the download. But **every** receipt was `incomplete` until it ended, also for a new payment, and the download covers all re-audits since the genesis. **Fixed:** only positions before the imported segment wait. |
+| An unreadable old segment delays compact advices. | Yes: its error cancelled the step of the batches' download, at each retry. **Fixed:** each download retries on its own. No test injects that error. |
+| A partial download gives an earlier `pass` for a later `fail`. | It can, but that receipt is marked. The progress is read before the verdicts, and is written with the rows. |
+
+Two costs remain. The download and the index grow with all re-audits, since the floor does not limit them and a certified advice never expires. Each further import starts the download again.
+
+## Arguments that no fix exists
+
+The bounds are in [the security model](../docs/security.md#bounds). Each has a plain test of the answer, and of the recovery if there is one.
+
+| case | result |
+| --- | --- |
+| A member and 3 firms fail a true statement without a mark. | Not refuted: the honest shares equal those of an honest payment. The receiver's totals show the difference before it files, which the test now asserts. |
+| A served verdict is `unknown`. | Not refuted. The history's checker reports `unknown` after a verdict as a regression, and stays that strict. |
+| A gateway without its index and any ledger node answers 503. | A fix exists, but is not cheap: each deal could carry the id tag under a MAC, and each auditor index it. That adds bytes and an index to every share, and shows auditors which attempts are one payment. The case of a kill costs a flush before each verdict. |
+| A retry waits for `restore-advices` after most logs are lost. | Not refuted. |
+| The same after processes were removed. | Narrower than stated: a remaining process that has the confirmed mark gives the receipt. For the rest, refusing the start until the log is copied was proposed, and rejected. The retry would wait for a manual step all the same, the member's payments would stop meanwhile, and a dead machine could not be removed. A copy before the start is also unsafe, since removed processes that still run can accept advices until they see that start. |
