@@ -16,6 +16,7 @@ mod filter;
 mod footer;
 mod maintenance;
 mod merge;
+mod pacer;
 mod page;
 mod recovery;
 mod run;

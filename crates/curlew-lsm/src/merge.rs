@@ -1,11 +1,14 @@
 //! The merge of sorted sources, and the choice of the runs to merge.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use crate::Entry;
 
-/// Merging fewer runs would sync a file for almost every flush.
-const MIN_INPUT_COUNT: usize = 4;
+/// The least number of a merge's inputs is drawn from this range. Merges double in size from there, so
+/// stores that receive the same rows start their large merges at different times. Merging fewer runs
+/// would sync a file for almost every flush.
+pub(crate) const MIN_INPUT_COUNTS: RangeInclusive<usize> = 4..=7;
 
 /// Returns the entries of `sources` in ascending order. Of equal keys, that of the last source wins.
 pub(crate) fn merge_entries(
@@ -34,8 +37,8 @@ pub(crate) fn merge_entries(
 /// Returns the index from which to merge adjacent runs with `byte_counts`, oldest first: that of the
 /// first run that is no larger than all later ones together. The run count then stays logarithmic,
 /// and so does the number of times that an entry is rewritten.
-pub(crate) fn find_merge_start(byte_counts: &[u64]) -> Option<usize> {
-    let last_start = byte_counts.len().checked_sub(MIN_INPUT_COUNT)?;
+pub(crate) fn find_merge_start(byte_counts: &[u64], min_input_count: usize) -> Option<usize> {
+    let last_start = byte_counts.len().checked_sub(min_input_count)?;
     (0..=last_start).find(|&index| byte_counts[index] <= byte_counts[index + 1..].iter().sum())
 }
 
@@ -49,7 +52,7 @@ mod tests {
         let (mut byte_counts, mut merged_bytes) = (Vec::new(), 0);
         for _ in 0..FLUSH_COUNT {
             byte_counts.push(1);
-            while let Some(start) = find_merge_start(&byte_counts) {
+            while let Some(start) = find_merge_start(&byte_counts, *MIN_INPUT_COUNTS.start()) {
                 let byte_count = byte_counts.drain(start..).sum();
                 byte_counts.push(byte_count);
                 merged_bytes += byte_count;

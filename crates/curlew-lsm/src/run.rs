@@ -15,6 +15,7 @@ use crate::Entry;
 use crate::error::{Corruption, add_path};
 use crate::filter::may_contain;
 use crate::footer::{CORRUPT_EXTENSION, Footer};
+use crate::pacer::Pacer;
 use crate::page::{Page, Pointer, Subtree, hash_page};
 
 /// Verified pages and filters, by digest.
@@ -76,11 +77,12 @@ impl Run {
         }
     }
 
-    /// Reads every page and filter of every copy, until `is_cancelled` holds.
-    pub(crate) fn verify_pages(&self, is_cancelled: impl Fn() -> bool) -> io::Result<()> {
+    /// Reads every page and filter of every copy.
+    pub(crate) fn verify_pages(&self, pacer: &mut Pacer<'_>) -> io::Result<()> {
         self.copies.iter().for_each(|(path, _)| SystemDisk.evict_cached_files(path));
         let mut subtrees = vec![self.footer.root];
-        while let Some(subtree) = subtrees.pop().filter(|_| !is_cancelled()) {
+        while let Some(subtree) = subtrees.pop() {
+            pacer.record_progress(subtree.page.length, || Ok(()))?;
             subtree.filter.map(|filter| self.read_page(filter)).transpose()?;
             let page = Page(self.read_page(subtree.page)?);
             if !subtree.is_leaf {
@@ -205,7 +207,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let start = Version { flush_count: 0, digest: Digest([0; 32]) };
         let entries = [Ok(("key".into(), "value".into()))].into_iter();
-        let mut run = write_run(&[directory.path().into()], start, None, entries).unwrap();
+        let mut run = write_run(&[directory.path().into()], start, entries).unwrap();
         let path = run.copies[0].0.clone();
         // A read from a write-only descriptor fails with EBADF.
         run.copies[0].1 = File::options().write(true).open(&path).unwrap();

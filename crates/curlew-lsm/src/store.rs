@@ -44,12 +44,19 @@ pub(crate) struct State {
     flushing: Buffer,
     buffer: Buffer,
     pub(crate) buffer_bytes: usize,
+    /// The sum of `buffer_bytes` at each flush since the opening.
+    pub(crate) flushed_bytes: u64,
     pub(crate) is_flush_requested: bool,
     /// The first failure of a merge, or corruption that a read found.
     pub(crate) failure: Option<io::Error>,
 }
 
 impl State {
+    /// Returns the bytes that were written since the opening, without those replaced in the buffer.
+    pub(crate) fn count_written_bytes(&self) -> u64 {
+        self.flushed_bytes + self.buffer_bytes as u64
+    }
+
     /// Returns the unflushed entries of `table`, oldest first.
     fn list_buffers(
         &self,
@@ -84,6 +91,7 @@ pub struct Store {
     /// The value or absence of a key in the runs, with the flush count at which it was read.
     prefetched: Cache<Key, (u64, Option<Bytes>)>,
     pub(crate) merge_filter: Option<MergeFilter>,
+    pub(crate) initialize_merge_thread: fn(),
     _directory_locks: Vec<DirectoryLock>,
 }
 
@@ -117,6 +125,7 @@ impl Store {
             pages: Cache::with_weighter(1 << 14, PAGE_CACHE_BYTES, PageWeighter),
             prefetched: Cache::with_options(prefetch_options, weighter, hasher, lifecycle),
             merge_filter: None,
+            initialize_merge_thread: || {},
             _directory_locks,
         };
         Ok((store, unusable_paths))
@@ -125,6 +134,11 @@ impl Store {
     /// Sets the filter of later merges.
     pub fn set_merge_filter(&mut self, filter: MergeFilter) {
         self.merge_filter = Some(filter);
+    }
+
+    /// Sets a function that each merge's thread calls first, for instance to lower its priority.
+    pub fn set_merge_thread_initializer(&mut self, initialize: fn()) {
+        self.initialize_merge_thread = initialize;
     }
 
     /// Returns the predicate of the rows that a merge of `inputs` keeps, unless it keeps all.
@@ -235,10 +249,11 @@ impl Store {
             return Ok(());
         }
         let buffer = std::mem::take(&mut state.buffer);
+        state.flushed_bytes = state.count_written_bytes();
         (state.flushing, state.buffer_bytes) = (buffer.clone(), 0);
         drop(state);
         let entries = buffer.values().flat_map(|entries| entries.iter()).map(convert_entry);
-        let result = write_run(&self.directories, start, None, entries);
+        let result = write_run(&self.directories, start, entries);
         *version = result.as_ref().map(|run| run.footer.end).map_err(io::Error::to_string);
         let run = result?;
         let mut state = self.state.lock();

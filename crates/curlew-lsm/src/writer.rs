@@ -18,30 +18,60 @@ use crate::run::Run;
 /// of each large run, and the interior length keeps that filter near 2 KiB.
 const LEAF_BYTES: usize = 4096;
 const INTERIOR_BYTES: usize = 2048;
-/// The most unsynced bytes of a file. A larger burst stalls other commits on the same disk.
+/// The most unsynced bytes of a file. A larger burst stalls other commits on the same disk. A merge that
+/// is ahead of its schedule also syncs before each pause.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
-/// Durably writes `entries`, which are sorted, distinct and at least one, to each directory. A merge
-/// passes the `end` of its last input; a flush passes `None` and gets the successor of `start`.
+/// Durably writes the `entries` of a flush, which are sorted, distinct and at least one, to each directory.
 pub(crate) fn write_run(
     directories: &[PathBuf],
     start: Version,
-    end: Option<Version>,
     entries: impl Iterator<Item = io::Result<Entry>>,
 ) -> io::Result<Run> {
-    let files = directories.iter().map(|directory| TemporaryFile::create(directory, start));
-    let mut writer = TreeWriter { files: files.collect::<Result<_, _>>()?, ..Default::default() };
+    let mut writer = RunWriter::create(directories, start)?;
     for entry in entries {
-        let (key, value) = entry?;
-        writer.key_hashes.push(hash_key(&key));
-        writer.append_entry(0, &key, &value)?;
+        writer.add_entry(&entry?)?;
     }
-    let root = writer.write_remaining_pages()?;
-    let footer = Footer { start, end: end.unwrap_or_else(|| start.derive_successor(&root)), root };
-    writer.write_bytes(&footer.to_bytes())?;
-    writer.files.into_iter().try_for_each(|file| file.publish_run(&footer))?;
-    Run::open(directories, footer)
+    writer.finish_run(None)
+}
+
+/// A run that is being written to each directory.
+pub(crate) struct RunWriter<'a> {
+    directories: &'a [PathBuf],
+    start: Version,
+    tree: TreeWriter,
+}
+
+impl<'a> RunWriter<'a> {
+    pub(crate) fn create(directories: &'a [PathBuf], start: Version) -> io::Result<Self> {
+        let files = directories.iter().map(|directory| TemporaryFile::create(directory, start));
+        let tree = TreeWriter { files: files.collect::<Result<_, _>>()?, ..Default::default() };
+        Ok(Self { directories, start, tree })
+    }
+
+    /// Adds an entry whose key follows all earlier ones.
+    pub(crate) fn add_entry(&mut self, (key, value): &Entry) -> io::Result<()> {
+        self.tree.key_hashes.push(hash_key(key));
+        self.tree.append_entry(0, key, value)
+    }
+
+    /// Syncs the pages that are complete.
+    pub(crate) fn sync_data(&mut self) -> io::Result<()> {
+        self.tree.files.iter_mut().try_for_each(TemporaryFile::sync_data)
+    }
+
+    /// Makes the run durable; it must have an entry. A merge passes the `end` of its last input; a flush
+    /// passes `None` and gets the successor of `start`.
+    pub(crate) fn finish_run(self, end: Option<Version>) -> io::Result<Run> {
+        let Self { directories, start, mut tree } = self;
+        let root = tree.write_remaining_pages()?;
+        let end = end.unwrap_or_else(|| start.derive_successor(&root));
+        let footer = Footer { start, end, root };
+        tree.write_bytes(&footer.to_bytes())?;
+        tree.files.into_iter().try_for_each(|file| file.publish_run(&footer))?;
+        Run::open(directories, footer)
+    }
 }
 
 /// Durably copies the run with `footer` from `source_directory` to `directory`.

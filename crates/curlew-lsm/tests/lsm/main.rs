@@ -3,4 +3,5 @@
 mod corruption;
 mod model;
 mod operations;
+mod pacing;
 mod removals;

@@ -160,7 +160,8 @@ impl AdviceLog {
             data_directory.join("accepted-advices"),
             mirror_directory.unwrap_or_else(|| data_directory.join("advice-mirror")),
         ];
-        let (store, unusable_paths) = Store::open(directories.clone(), origin)?;
+        let (mut store, unusable_paths) = Store::open(directories.clone(), origin)?;
+        store.set_merge_thread_initializer(super::storage::lower_background_priority);
         let read_id = |path: &PathBuf| path.metadata().map(|it| (it.ino(), it.created().ok()));
         let mut log = Self {
             store,

@@ -26,6 +26,7 @@ impl IndexStore {
             LabeledDisk.remove_file(&path)?;
         }
         remove_version_1_index(directory)?;
+        store.set_merge_thread_initializer(super::storage::lower_background_priority);
         store.set_merge_filter(MergeFilter {
             marker: (Table::Progress as u8, Coverage::KEY),
             create_predicate: Box::new(move |value| {

@@ -21,7 +21,7 @@ use super::compat::advice_file;
 use super::index_store::IndexStore;
 use super::keys::open_member_keys;
 use crate::config::GatewayConfig;
-use crate::process::Identity;
+use crate::process::{Identity, ThreadPriority, lower_thread_priority};
 
 /// After a kill, the gateway applies the blocks of this long again.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
@@ -135,8 +135,15 @@ fn run_session(
     })
 }
 
+/// Lowers the priority of a thread that merges or scrubs. At the lowest priority, merges would fall behind
+/// on a busy machine.
+pub(super) fn lower_background_priority() {
+    lower_thread_priority(ThreadPriority::Low);
+}
+
 /// Returns when the sender of `stop_receiver` is dropped.
 fn scrub_periodically(advices: &AdviceLog, stop_receiver: mpsc::Receiver<()>) {
+    lower_background_priority();
     loop {
         if let Err(error) = advices.store.scrub() {
             warn!(%error, "cannot verify the log of accepted advices");

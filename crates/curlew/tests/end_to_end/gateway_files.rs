@@ -151,7 +151,7 @@ fn loss_of_any_file_of_an_older_index_changes_no_answer() {
     let fixture = Fixture::start();
     let (directory, mut files) = (fixture.gateway.data_directory().join("index"), BTreeMap::new());
     // Each stop flushes, and these flushes lead to a merge.
-    (0..6).for_each(|_| fixture.restart_gateway(|| files = read_files(&directory)));
+    (0..8).for_each(|_| fixture.restart_gateway(|| files = read_files(&directory)));
     for path in files.keys() {
         fixture.restart_gateway(|| {
             println!("deleting {}", path.display());
