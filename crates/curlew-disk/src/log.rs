@@ -1,7 +1,7 @@
 //! An append-only log of checksummed records in numbered segment files.
 //!
 //! Each process start opens a new segment, so a torn tail is never appended to or truncated, and a
-//! location never refers to two different records.
+//! location never refers to two different records. It removes the empty segments of earlier starts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -82,7 +82,7 @@ impl Log {
             visit(location, payload);
             io::Result::Ok(())
         })?;
-        let writer = create_segment(&*disk, &directory, last_segment + 1)?;
+        let writer = replace_empty_segments(&*disk, &directory, last_segment + 1)?;
         Ok(Self { disk, directory, synced_end: Mutex::new(writer.end), writer: Mutex::new(writer) })
     }
 
@@ -199,10 +199,33 @@ fn create_segment(disk: &dyn Disk, directory: &Path, segment: u32) -> io::Result
     Ok(Writer { file, end: Location { segment, offset: 0 } })
 }
 
+/// Creates `segment` and removes the empty ones, so that repeated starts on a full disk add no file.
+///
+/// An empty segment may have lost records that an index still names, so its number must not be used again.
+/// The rename ensures that: whichever step fails, the directory keeps its highest number.
+fn replace_empty_segments(disk: &dyn Disk, directory: &Path, segment: u32) -> io::Result<Writer> {
+    let mut empty_paths = Vec::new();
+    for number in list_numbered_files(disk, directory)? {
+        let path = get_numbered_path(directory, number);
+        if disk.get_file_length(&path)? == 0 {
+            empty_paths.push(path);
+        }
+    }
+    let Some(last_path) = empty_paths.pop() else {
+        return create_segment(disk, directory, segment);
+    };
+    let path = get_numbered_path(directory, segment.into());
+    disk.rename_file(&last_path, &path)?;
+    disk.sync_directory(directory)?;
+    empty_paths.iter().try_for_each(|path| disk.remove_file(path))?;
+    let file = disk.open_for_writing(&path)?.into();
+    Ok(Writer { file, end: Location { segment, offset: 0 } })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SystemDisk;
+    use crate::{SimulatedDisk, SystemDisk};
 
     fn open_log(directory: &Path, scan_start: Location) -> (Log, Vec<Vec<u8>>) {
         let mut payloads = Vec::new();
@@ -229,6 +252,37 @@ mod tests {
             expected.push(b"new");
             assert_eq!(open_log(directory.path(), Location::default()).1, expected);
         }
+    }
+
+    #[test]
+    fn failed_starts_leave_one_empty_segment() {
+        for operation_count in 0..10 {
+            let (disk, directory) = (SimulatedDisk::default(), Path::new("/log"));
+            let open = || {
+                Log::open(Arc::new(disk.clone()), directory.into(), Location::default(), |_, _| {})
+            };
+            let location = open().unwrap().append(b"one").unwrap();
+            for _ in 0..20 {
+                disk.set_remaining_operations(Some(operation_count));
+                drop(open());
+                assert!(disk.list_paths().len() <= 2, "after {operation_count} operations");
+            }
+            disk.set_remaining_operations(None);
+            assert_eq!(open().unwrap().read(location).unwrap().unwrap(), b"one");
+        }
+    }
+
+    #[test]
+    fn empty_segments_are_removed_and_their_numbers_are_not_used_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let lost_location = open_log(directory.path(), Location::default()).0.append(b"lost");
+        for number in 1..=5 {
+            std::fs::write(get_numbered_path(directory.path(), number), []).unwrap();
+        }
+        let (log, _) = open_log(directory.path(), Location::default());
+        log.append(b"new").unwrap();
+        assert_eq!(list_numbered_files(&SystemDisk, directory.path()).unwrap(), [6]);
+        assert_eq!(log.read(lost_location.unwrap()).unwrap(), None);
     }
 
     #[test]
