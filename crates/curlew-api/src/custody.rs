@@ -27,7 +27,8 @@ pub struct CheckpointSummary {
     pub checkpoint_count: u64,
     /// The totals include the transactions below this position.
     pub end_position: u64,
-    /// The ledger time since the latest checkpoint was stored, or null before the first.
+    /// The time since the latest checkpoint was stored, or null before the first. It leaves out a stall of
+    /// the ledger that had ended before this server first reported the checkpoint.
     pub latest_age_ms: Option<u64>,
     /// The attempts at the running checkpoint so far, or 0 if none is running.
     pub attempt_count: u32,

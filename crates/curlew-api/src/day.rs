@@ -110,6 +110,18 @@ pub struct DayReport {
     pub verdicts: Vec<DailyVerdicts>,
 }
 
+/// A settlement date whose report has a `fail`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FailedDay {
+    /// The date.
+    #[schema(value_type = String, format = Date)]
+    pub settlement_date: SettlementDate,
+    /// The number of groups, of all members, that fail `daily_exposure`.
+    pub exposure_failure_count: u64,
+    /// The number of groups that fail `daily_conservation`.
+    pub conservation_failure_count: u64,
+}
+
 /// A settlement date with groups whose `daily_exposure` reads `stale`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StaleDay {

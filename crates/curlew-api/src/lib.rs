@@ -25,7 +25,7 @@ pub use curlew_rules::{DayStatus, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
     DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,
-    ExposureQuery, StaleDay,
+    ExposureQuery, FailedDay, StaleDay,
 };
 pub use jiff::Timestamp;
 pub use listing::{ListedTransaction, ListingFilter, Page};

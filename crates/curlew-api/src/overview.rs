@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{CustodySnapshot, ReauditRule, StaleDay, Status, Transaction};
+use crate::{CustodySnapshot, FailedDay, ReauditRule, StaleDay, Status, Transaction};
 
 /// The [`Overview::not_ready_reason`] of a network before its first policy.
 pub const NO_POLICY_REASON: &str = "the firms have not approved a policy";
@@ -67,6 +67,9 @@ pub struct Overview {
     /// ledger's latest block, every intraday pass does.
     #[serde(default)]
     pub stale_days: Vec<StaleDay>,
+    /// The dates that fail a daily rule, among those that are not closed and the latest 31 closed ones, in
+    /// descending order. It is null until they have been read.
+    pub failed_days: Option<Vec<FailedDay>>,
     /// The audit firms and their nodes.
     pub firms: Vec<FirmHealth>,
     /// The latest holder count, or null until the first has finished.
@@ -175,7 +178,7 @@ pub struct HolderSnapshot {
     /// The number of transactions for each number of live holders.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub transactions_by_live_holder_count: BTreeMap<u8, u64>,
-    /// The auditors that were counted as lost because the gateway had no connection to them.
+    /// The auditors that were counted as lost because they were unreachable or suspended.
     pub unavailable_auditors: Vec<String>,
     /// The time since the count started.
     pub age_ms: u64,

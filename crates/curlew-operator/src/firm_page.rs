@@ -5,23 +5,30 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use curlew_api::{DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery};
+use curlew_api::{
+    CustodySnapshot, DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery,
+};
 use curlew_http::{BackendError, PageBackend, Server, serve_firm_page};
 use curlew_indexer::PaymentAges;
 use curlew_indexer::holder_reports::count_holders;
-use curlew_indexer::overview::{list_firms, read_violations, summarize_maintenance};
+use curlew_indexer::overview::{
+    MaintenanceReport, list_failed_days, list_firms, read_violations, summarize_maintenance,
+};
 use curlew_indexer::staleness::list_stale_days;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::SettlementDate;
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::task::JoinHandle;
 
 use crate::ledger_reader::LedgerReader;
 
 /// The longest time that a request waits while the session receives blocks.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a request waits for the proof of recency.
-const RECENCY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for the proof of recency, and an overview for the ledger's status.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same without a recent block. The page must then still get its overviews, which name the outage.
+const STALLED_LEDGER_TIMEOUT: Duration = Duration::from_millis(250);
 /// An idle ledger makes a block each second.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(5);
 const HOLDER_COUNT_INTERVAL: Duration = Duration::from_secs(10);
@@ -46,6 +53,8 @@ impl FirmPage {
             reader,
             last_block: (0, Instant::now()),
             holders: None,
+            status_query: None,
+            maintenance: None,
             silent_auditors: BTreeSet::new(),
         };
         let backend = Arc::new(Backend { firm_name, state: state.into() });
@@ -79,7 +88,8 @@ impl Backend {
     async fn lock_state(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().await;
         state.reader.session.discard_recency();
-        state.reader.session.try_synchronize(RECENCY_TIMEOUT).await;
+        let timeout = state.get_ledger_timeout();
+        state.reader.session.try_synchronize(timeout).await;
         state
     }
 }
@@ -92,24 +102,67 @@ struct State {
     holders: Option<(HolderSnapshot, Instant)>,
     /// The latest finding that enough ledger nodes have confirmed.
     silent_auditors: BTreeSet<AuditorId>,
+    /// A query that has outlasted its request. A later request takes its result.
+    status_query: Option<JoinHandle<StatusReplies>>,
+    maintenance: Option<MaintenanceReport>,
+}
+
+struct StatusReplies {
+    /// The summary of the status, with its height and the time of its arrival.
+    status: Option<(CustodySnapshot, u64, Instant)>,
+    silent_auditors: Option<BTreeSet<AuditorId>>,
 }
 
 impl State {
+    fn get_ledger_timeout(&self) -> Duration {
+        match self.last_block.1.elapsed() < MAX_BLOCK_AGE {
+            true => LEDGER_TIMEOUT,
+            false => STALLED_LEDGER_TIMEOUT,
+        }
+    }
+
+    /// Updates `maintenance` and `silent_auditors` if the ledger nodes answer within the timeout.
+    async fn update_status(&mut self) -> anyhow::Result<()> {
+        let (timeout, session) = (self.get_ledger_timeout(), &mut self.reader.session);
+        let query = self.status_query.get_or_insert_with(|| {
+            let (client, network) = (session.client().clone(), session.network().clone());
+            let min_height = session.header().height;
+            tokio::spawn(async move {
+                let fetch_status = async {
+                    let (source, status) = client.fetch_status(min_height).await?;
+                    let snapshot = summarize_maintenance(&network, source, &status);
+                    Some((snapshot, status.height, Instant::now()))
+                };
+                let (status, silent_auditors) =
+                    futures::join!(fetch_status, client.fetch_silent_auditors());
+                StatusReplies { status, silent_auditors }
+            })
+        });
+        let Ok(replies) = session.run_query(|_| tokio::time::timeout(timeout, query)).await else {
+            return Ok(());
+        };
+        self.status_query = None;
+        let StatusReplies { status, silent_auditors } = replies?;
+        if let Some(silent_auditors) = silent_auditors {
+            self.silent_auditors = silent_auditors;
+        }
+        if let Some((snapshot, height, received_at)) = status {
+            let block_age = match height <= self.last_block.0 {
+                true => received_at.saturating_duration_since(self.last_block.1),
+                false => Duration::ZERO,
+            };
+            let previous = self.maintenance.as_ref();
+            self.maintenance =
+                Some(MaintenanceReport::new(snapshot, received_at, block_age, previous));
+        }
+        Ok(())
+    }
+
     async fn read_overview(&mut self, firm_name: String) -> anyhow::Result<Overview> {
-        let Self { reader, last_block, holders, silent_auditors } = self;
+        self.update_status().await?;
+        let Self { reader, last_block, holders, silent_auditors, maintenance, .. } = self;
         let (header, network) = (reader.session.header().clone(), reader.session.network().clone());
         let ledger_height = header.height;
-        let (status, silent) = (reader.session)
-            .run_query(|it| async move {
-                futures::join!(
-                    it.client.fetch_status(ledger_height),
-                    it.client.fetch_silent_auditors()
-                )
-            })
-            .await;
-        if let Some(silent) = silent {
-            *silent_auditors = silent;
-        }
         let get_name = |&id: &AuditorId| network.get_name(NodeId::Auditor(id));
         if holders.as_ref().is_none_or(|(_, time)| time.elapsed() >= HOLDER_COUNT_INTERVAL) {
             let is_lost = |id: &_| header.suspended.contains(id) || silent_auditors.contains(id);
@@ -133,6 +186,7 @@ impl State {
         let ages =
             PaymentAges::from_wall_clock(SystemTime::now(), reader.session.check_recency().is_ok());
         let stale_days = reader.read_replay(move |it, _| list_stale_days(it.index(), ages)).await?;
+        let failed_days = reader.read_replay(|it, _| list_failed_days(it.index())).await?;
         let firms = list_firms(&network, &summary, &header.suspended, |node| match node {
             NodeId::Auditor(id) => !silent_auditors.contains(&id),
             _ => reader.session.is_connected(node),
@@ -157,12 +211,12 @@ impl State {
             violations,
             reaudit_failures,
             stale_days,
+            failed_days: Some(failed_days),
             holders: holders.clone().map(|(it, time)| HolderSnapshot {
                 age_ms: time.elapsed().as_millis() as u64,
                 ..it
             }),
-            custody: status
-                .map(|(source, status)| summarize_maintenance(reader.network(), source, &status)),
+            custody: maintenance.as_ref().map(|report| report.to_snapshot(Instant::now())),
             ..Overview::default()
         })
     }

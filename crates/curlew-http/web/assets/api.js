@@ -103,6 +103,11 @@ import { getToken } from "./token.js";
  * @typedef {"daily_exposure" | "daily_conservation"} DailyRule
  * @typedef {Record<DailyRule, Verdict> & Record<`${DailyRule}_marks`, string[]> & { member: string, currency: string, last_position: number }} DailyVerdicts
  *
+ * @typedef {object} FailedDay
+ * @property {string} settlement_date
+ * @property {number} exposure_failure_count
+ * @property {number} conservation_failure_count
+ *
  * @typedef {object} Overview
  * @property {number} next_position
  * @property {{ member: string, ledger_height: number, policy_version: number, suspended_auditors: string[], incomplete?: boolean }} status
@@ -115,6 +120,7 @@ import { getToken } from "./token.js";
  * @property {Transaction[]} violations
  * @property {ReauditFailures[]} reaudit_failures
  * @property {{ settlement_date: string, group_count: number }[]} stale_days
+ * @property {FailedDay[] | null} failed_days
  * @property {FirmHealth[]} firms
  * @property {HolderSnapshot | null} holders
  * @property {CustodySnapshot | null} custody
@@ -192,5 +198,5 @@ export function fetchCertificate(position) {
 
 /** Describes a failed call to the operator. @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ApiError ? error.message : "the gateway does not respond";
+  return error instanceof ApiError ? error.message : "the server of this page does not respond";
 }

@@ -14,7 +14,7 @@ import { showLookup } from "./lookup.js";
 import { getToken } from "./token.js";
 import { createFailures, createVerdict } from "./verdicts.js";
 
-/** @import { DailyRule, DailyVerdicts, Transaction } from "./api.js" */
+/** @import { DailyRule, DailyVerdicts, FailedDay, Transaction } from "./api.js" */
 /** @typedef {{ date: string, member: string, status: string, verdicts: DailyVerdicts[] }} ShownReport */
 
 const PAGE_LENGTH = 50;
@@ -220,6 +220,30 @@ async function showDay() {
   getElement("day-result").hidden = false;
 }
 
+/** @param {FailedDay} day */
+function createFailedDayRow({
+  settlement_date,
+  exposure_failure_count,
+  conservation_failure_count,
+}) {
+  return [
+    createElement("button", { class: "link", value: settlement_date }, settlement_date),
+    ...[exposure_failure_count, conservation_failure_count].map((count) =>
+      count > 0 ? createVerdict("fail", formatQuantity(count, "failure")) : "–",
+    ),
+  ];
+}
+
+/** @param {FailedDay[] | null} days */
+export function renderFailedDays(days) {
+  const scope = "the dates that are not closed and the latest 31 closed ones";
+  const headings = ["Date", "Daily exposure", "Daily conservation"];
+  const content = days?.length
+    ? [createTable(headings, days.map(createFailedDayRow)), createNote(`Failures of ${scope}.`)]
+    : [createNote(days ? `No daily rule has failed in ${scope}.` : "Reading the daily verdicts…")];
+  updateChildren(getElement("failed-days"), ...content);
+}
+
 /** Quotes `value` where RFC 4180 requires it, and keeps a spreadsheet from evaluating it. @param {unknown} value */
 function formatCsvField(value) {
   const text = String(value ?? "").replace(/^[=+\-@\t\r]/, "'$&");
@@ -265,5 +289,11 @@ getElement("day-next").addEventListener("click", () => queueAction(() => showPag
 getElement("day-export").addEventListener("click", () => queueAction(exportRows));
 getElement("day-violations").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) showLookup("position", target.value);
+});
+getElement("failed-days").addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  /** @type {HTMLInputElement} */ (getElement("day-date")).value = target.value;
+  /** @type {HTMLInputElement} */ (getElement("day-member")).value = "";
+  queueAction(showDay);
 });
 setInterval(refreshReport, REPORT_INTERVAL_MS);

@@ -8,9 +8,6 @@ import { formatAge, formatCount, formatDates, formatQuantity } from "./format.js
 /** @typedef {"good" | "warning" | "critical"} Severity */
 
 const COMMITTEE_SIZE = 7;
-const ACCEPTANCE_QUORUM = 6;
-/** With this many firms, or auditors in more than 7, a seventh one must verify each payment. */
-const MIN_VERIFYING_FIRM_COUNT = 10;
 const THRESHOLD = 4;
 
 const SYMBOLS = { connected: "✓", leaving: "→", suspended: "‖", unreachable: "✕", faulty: "!" };
@@ -47,6 +44,22 @@ function countTransactionsBelow(holders, holderCount) {
   return entries.reduce((sum, [key, count]) => sum + (Number(key) < holderCount ? count : 0), 0);
 }
 
+/** Whether a holder count leaves `node` out. @param {NodeHealth} node */
+function isExcludedHolder(node) {
+  return !node.is_connected || node.is_suspended;
+}
+
+/**
+ * Counts the firms with an auditor that `holders` leaves out and that has returned since.
+ * @param {HolderSnapshot | null} holders @param {FirmHealth[]} firms
+ */
+function countReturnedFirms(holders, firms) {
+  /** @param {NodeHealth} node */
+  const hasReturned = (node) =>
+    !isExcludedHolder(node) && holders?.unavailable_auditors.includes(node.name);
+  return firms.filter((firm) => firm.auditors.some(hasReturned)).length;
+}
+
 /** Returns one sentence for each condition that stops acceptance or audits. @param {Overview} overview */
 function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
   const outages = [];
@@ -55,21 +68,15 @@ function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
   if (ledgerCount < ledger_quorum) {
     outages.push(`Reachable ledger nodes: ${ledgerCount}; the ledger needs ${ledger_quorum}.`);
   }
-  /** @param {(node: NodeHealth) => boolean} predicate */
-  const countFirms = (predicate) => firms.filter((firm) => firm.auditors.some(predicate)).length;
-  const isLarge =
-    countFirms((node) => !node.is_leaving) > COMMITTEE_SIZE ||
-    firms.length >= MIN_VERIFYING_FIRM_COUNT;
-  const [firmCount, quorum] = [
-    countFirms(isAvailable),
-    isLarge ? COMMITTEE_SIZE : ACCEPTANCE_QUORUM,
-  ];
-  if (firmCount < quorum) {
+  const firmCount = firms.filter((firm) => firm.auditors.some(isAvailable)).length;
+  if (firmCount < COMMITTEE_SIZE) {
     outages.push(
-      `Firms with a reachable auditor that is not suspended: ${firmCount}; acceptance needs ${quorum}.`,
+      `Firms with a reachable auditor that is not suspended: ${firmCount}; acceptance needs ${COMMITTEE_SIZE}.`,
     );
   }
-  const transactionCount = countTransactionsBelow(holders, THRESHOLD);
+  // A firm holds at most one share of a transaction.
+  const returnedFirmCount = countReturnedFirms(holders, firms);
+  const transactionCount = countTransactionsBelow(holders, THRESHOLD - returnedFirmCount);
   if (transactionCount > 0) {
     const transactions = formatQuantity(transactionCount, "transaction");
     outages.push(`Fewer than ${THRESHOLD} holders are live for ${transactions}.`);
@@ -99,18 +106,24 @@ function renderSummary(overview) {
   const lag = overview.is_current
     ? []
     : [[`Totals and violations are only those up to block ${height}.`, ...staleness].join(" ")];
-  if (outages.length > 0)
-    return renderBanner(
-      "critical",
-      "Outage.",
-      `${outages.join(" ")} ${lag[0] ?? staleness[0] ?? ""}`.trim(),
-    );
+  // A firm's page has no list of nodes, so its banner names the impaired ones.
+  const impairedNodes = isGatewayOverview(overview)
+    ? []
+    : overview.firms.flatMap(listImpairedNodes);
+  const problems = impairedNodes.map((node) => `${node.name}: ${describeNode(node)}`).join("; ");
+  if (outages.length > 0) {
+    const details = [...outages, lag[0] ?? staleness[0], problems && `${problems}.`];
+    return renderBanner("critical", "Outage.", details.filter(Boolean).join(" "));
+  }
   if (staleness[0] && !lag[0]) return renderBanner("critical", "Late checkpoints.", staleness[0]);
+  if (!lag[0] && countTransactionsBelow(overview.holders, THRESHOLD) > 0) {
+    return renderBanner(
+      "warning",
+      "Recovering.",
+      "Auditors have returned, and the holders are being counted again.",
+    );
+  }
   if (!isGatewayOverview(overview)) {
-    const problems = overview.firms
-      .flatMap(listImpairedNodes)
-      .map((node) => `${node.name}: ${describeNode(node)}`)
-      .join("; ");
     if (lag[0]) return renderBanner("critical", "No new blocks.", lag[0]);
     if (problems) return renderBanner("warning", "Degraded.", `${problems}.`);
     return renderBanner(
@@ -158,8 +171,8 @@ function createFirm(firm) {
   );
 }
 
-/** @param {HolderSnapshot | null} holders */
-function createHolderRows(holders) {
+/** @param {Overview} overview */
+function createHolderRows({ holders, firms }) {
   if (!holders) return [createNote("Counting…")];
   const totalCount = countTransactionsBelow(holders, Infinity);
   /** @param {string} label @param {number} count @param {Severity} severity */
@@ -181,10 +194,14 @@ function createHolderRows(holders) {
   });
   const excluded = formatQuantity(holders.unavailable_auditors.length, "unreachable auditor");
   const exclusion = holders.unavailable_auditors.length > 0 ? `, without ${excluded}` : "";
+  const isOutdated = firms
+    .flatMap((firm) => firm.auditors)
+    .some((node) => isExcludedHolder(node) !== holders.unavailable_auditors.includes(node.name));
+  const recount = isOutdated ? " Auditors have left or returned since. Counting again…" : "";
   return [
     ...rows,
     createRow("3 or fewer", countTransactionsBelow(holders, THRESHOLD), "critical"),
-    createNote(`Counted ${formatAge(holders.age_ms)}${exclusion}.`),
+    createNote(`Counted ${formatAge(holders.age_ms)}${exclusion}.${recount}`),
   ];
 }
 
@@ -192,5 +209,5 @@ function createHolderRows(holders) {
 export function renderHealth(overview) {
   renderSummary(overview);
   updateChildren(getElement("firms"), ...overview.firms.map(createFirm));
-  updateChildren(getElement("holders"), ...createHolderRows(overview.holders));
+  updateChildren(getElement("holders"), ...createHolderRows(overview));
 }

@@ -161,7 +161,7 @@ async function* describePosition(position) {
     yield createMessage(
       next > position
         ? "No payment has this position. Refused attempts and balance statements leave such gaps."
-        : `As far as this gateway knows, no accepted transaction has position ${position}.`,
+        : `As far as this server knows, no accepted transaction has position ${position}.`,
     );
     return;
   }

@@ -2,7 +2,7 @@
 
 import { ApiError, describeError, fetchOverview, isGatewayOverview } from "./api.js";
 import { renderCustody } from "./custody.js";
-import "./day.js";
+import { renderFailedDays } from "./day.js";
 import { getElement, getValue } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 import { renderBanner, renderHealth } from "./health.js";
@@ -65,6 +65,7 @@ function renderOverview(overview) {
   renderCustody(overview.custody);
   renderTransactions(overview);
   renderViolations(overview);
+  renderFailedDays(overview.failed_days);
 }
 
 /** @param {string} cause */
@@ -81,7 +82,7 @@ async function refreshOverview() {
   if (!token) return;
   const isOld = overviewUnixMs && Date.now() - overviewUnixMs > MAX_OVERVIEW_AGE_MS;
   if (isOld && !getElement("overview").classList.contains("stale")) {
-    renderMissingData("waiting for the gateway");
+    renderMissingData("waiting for the server of this page");
   }
   if (isRefreshing || document.hidden) return;
   isRefreshing = true;

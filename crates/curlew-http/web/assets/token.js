@@ -38,11 +38,11 @@ export function explainInvalidInput(text) {
   return ["Not a viewer link.", "This page takes only a link from “curlew web”, and no API token."];
 }
 
-/** Explains the gateway's 401 for `token`. @param {string} token @returns {Explanation} */
+/** Explains the server's 401 for `token`. @param {string} token @returns {Explanation} */
 export function explainRejection(token) {
   const expiryUnixMs = 1000 * Number(VIEWER_TOKEN_PATTERN.exec(token)?.[1]);
   if (expiryUnixMs <= Date.now()) {
     return ["The link has expired.", `Its expiry time is ${formatDateTime(expiryUnixMs)}.`];
   }
-  return ["The gateway rejects the link.", "It is altered, revoked, or for another gateway."];
+  return ["The server rejects the link.", "It is altered, revoked, or for another server."];
 }

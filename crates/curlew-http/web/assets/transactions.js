@@ -62,6 +62,16 @@ function createFigures(overview) {
   const period = recent.length > 0 ? `last ${recent.length} s` : "not measured now";
   const rate = computeRate(recent, "verdict_count");
   const reauditFailureCount = reaudit_failures.reduce((sum, it) => sum + it.failure_count, 0);
+  const dailyFailureCount = (overview.failed_days ?? []).reduce(
+    (sum, day) => sum + day.exposure_failure_count + day.conservation_failure_count,
+    0,
+  );
+  const otherFailures = Object.entries({
+    "in re-audits": reauditFailureCount,
+    "of daily rules": dailyFailureCount,
+  })
+    .filter(([, count]) => count > 0)
+    .map(([source, count]) => `and ${formatQuantity(count, "failure")} ${source}`);
   const latenciesMs = recent.flatMap((interval) => interval.p99_ms ?? []);
   const auditors = firms.flatMap((firm) => firm.auditors);
   const ledgerCount = firms.filter((firm) => firm.ledger.is_connected).length;
@@ -83,9 +93,7 @@ function createFigures(overview) {
     [
       "Violations",
       formatCount(totals.violation_count),
-      reauditFailureCount > 0
-        ? `and ${formatQuantity(reauditFailureCount, "failure")} in re-audits`
-        : `${formatRate(violationPercent)}% of audited`,
+      otherFailures.join(", ") || `${formatRate(violationPercent)}% of audited`,
     ],
     [
       "Auditors",

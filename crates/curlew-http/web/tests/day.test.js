@@ -62,6 +62,8 @@ async function checkDay(link) {
   await page.goto(link);
   await waitForText(page.getByRole("status"), "Healthy");
   await waitForText(getFigure(page, "Violations"), "80 failures in re-audits");
+  await waitForText(getFigure(page, "Violations"), "3 failures of daily rules");
+  await waitForText(page.locator("#failed-days tr"), `${DATE}–3 failures`);
   await page.getByLabel("Settlement date").fill(DATE);
   await clickButton("Show day", "Page 1: 50 rows. More follow.");
   const listRows = () => page.locator("#day-violations tbody tr").allTextContents();
@@ -183,6 +185,52 @@ test("failed rule of a day is in view on a narrow screen", async (context) => {
   }
 });
 
+test("date with a failed daily rule opens its report", async (context) => {
+  const { page } = await openDayForm(context);
+  await page.getByLabel("Settlement date").fill("2025-01-09");
+  await page.getByLabel("Sender").fill("m02");
+  await page.getByRole("button", { name: DATE }).click();
+  await waitForText(page.locator("#day-status"), `${DATE} (final)`);
+  assert.equal(await page.locator("#day-verdicts .fail").count(), 3);
+});
+
+test("table headers keep their words whole on a narrow screen", async (context) => {
+  for (const width of [390, 320]) {
+    const { page, showDay } = await openDayForm(context, width);
+    await showDay();
+    await waitForText(page.locator("#failed-days th"), "Daily conservation");
+    const brokenWords = await page.locator("thead th").evaluateAll((headers) =>
+      headers.flatMap(({ firstChild: text }) =>
+        [...(text?.textContent ?? "").matchAll(/\w+/g)].flatMap(({ 0: word, index }) => {
+          const range = /** @type {Text} */ (text).ownerDocument.createRange();
+          range.setStart(/** @type {Node} */ (text), index);
+          range.setEnd(/** @type {Node} */ (text), index + word.length);
+          return range.getClientRects().length > 1 ? word : [];
+        }),
+      ),
+    );
+    assert.deepEqual(brokenWords, []);
+  }
+});
+
+test("holder count without auditors that have returned shows only a certain outage", async (context) => {
+  const { page } = await openDayForm(context);
+  let counts = /** @type {Record<number, number>} */ ({ 3: 90 });
+  await page.route(/v1\/overview/, async (route) => {
+    const json = await (await route.fetch()).json();
+    json.holders = {
+      transactions_by_live_holder_count: counts,
+      unavailable_auditors: ["f01-a1", "f02-a1"],
+      age_ms: 5000,
+    };
+    await route.fulfill({ json });
+  });
+  await waitForText(page.getByRole("status"), "Recovering. Auditors have returned");
+  await waitForText(page.locator("#holders"), "Counting again");
+  counts = { 1: 5, 2: 85 };
+  await waitForText(page.getByRole("status"), /Outage.*holders are live for 5 transactions/);
+});
+
 test("payment whose verdict is about to arrive is no violation", async (context) => {
   const { page, showDay } = await openDayForm(context);
   await page.route(
@@ -212,24 +260,25 @@ test("paused auditors are no holders, and too many are an outage", async (contex
     process.kill(pid, "SIGSTOP");
     context.after(() => process.kill(pid, "SIGCONT"));
   }
-  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 6/);
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 7/);
   await waitForText(page.locator("#holders .bar"), /^7 holders0$/);
 });
 
-test("6 working firms of 8 are an outage", async (context) => {
-  const { page } = await openDayForm(context);
-  await page.route(/v1\/overview/, async (route) => {
-    const json = await (await route.fetch()).json();
-    const [firm] = json.firms;
-    json.firms = Array.from({ length: 8 }, (_, index) => ({
-      ...firm,
-      name: `f0${index + 1}`,
-      auditors: [{ ...firm.auditors[0], is_connected: index < 6, is_suspended: false }],
-    }));
-    await route.fulfill({ json });
+for (const length of [7, 8])
+  test(`6 working firms of ${length} are an outage`, async (context) => {
+    const { page } = await openDayForm(context);
+    await page.route(/v1\/overview/, async (route) => {
+      const json = await (await route.fetch()).json();
+      const [firm] = json.firms;
+      json.firms = Array.from({ length }, (_, index) => ({
+        ...firm,
+        name: `f0${index + 1}`,
+        auditors: [{ ...firm.auditors[0], is_connected: index < 6, is_suspended: false }],
+      }));
+      await route.fulfill({ json });
+    });
+    await waitForText(page.getByRole("status"), /Outage.*not suspended: 6; acceptance needs 7/);
   });
-  await waitForText(page.getByRole("status"), /Outage.*not suspended: 6; acceptance needs 7/);
-});
 
 test("day does not end where the overview of an incomplete index does", async (context) => {
   const { page, showDay } = await openDayForm(context);
@@ -281,22 +330,42 @@ async function openFirmPageAndStopNodes(context, names) {
 test("firm's page shows an outage and no holder after all auditors have stopped", async (context) => {
   const names = Array.from({ length: 7 }, (_, index) => `f0${index + 1}-a1`);
   const page = await openFirmPageAndStopNodes(context, names);
-  await waitForText(page.getByRole("status"), /Outage.*not suspended: 0; acceptance needs 6/);
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 0; acceptance needs 7/);
   await waitForText(page.locator("#holders .bar"), /^3 or fewer90$/);
   await waitForText(page.locator("#holders"), "without 7 unreachable auditors");
 });
 
 test("firm's page shows 5 working firms of 7 as an outage", async (context) => {
   const page = await openFirmPageAndStopNodes(context, ["f05-a1", "f06-a1"]);
-  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 6/);
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 7/);
 });
 
 test("firm's page names the nodes of a stopped firm", async (context) => {
   const page = await openFirmPageAndStopNodes(context, ["f05-ledger", "f05-a1"]);
   await waitForText(
     page.getByRole("status"),
-    "Degraded. f05-ledger: unreachable; f05-a1: unreachable.",
+    /Outage.*not suspended: 6; acceptance needs 7.*f05-ledger: unreachable; f05-a1: unreachable\./,
   );
+});
+
+test("firm's page names a ledger outage, in which the checkpoint keeps ageing", async (context) => {
+  const page = await openFirmPageAndStopNodes(context, ["f05-ledger"]);
+  await waitForText(page.getByRole("status"), "Degraded. f05-ledger: unreachable.");
+  await waitForText(page.locator("#checkpoints"), "Latestnumber");
+  /** @type {{ nodes: { name: string, pid: number }[] }} */
+  const { nodes } = JSON.parse(await cluster.runCommand("cluster", "status", "--output", "json"));
+  const paused = nodes.filter((node) => /f0[1-4]-ledger/.test(node.name));
+  for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+  try {
+    await waitForText(page.getByRole("status"), /(Outage|No new blocks).*only those up to block/);
+    const readAgeMs = async () =>
+      (await (await page.waitForResponse(/v1\/overview/)).json()).custody.checkpoints.latest_age_ms;
+    assert.ok((await readAgeMs()) < (await readAgeMs()));
+    await page.route(/v1\/overview/, (route) => route.abort());
+    await waitForText(page.getByRole("status"), "the server of this page does not respond");
+  } finally {
+    for (const { pid } of paused) process.kill(pid, "SIGCONT");
+  }
 });
 
 test("firm's page shows an outage in a network without a policy", async (context) => {

@@ -453,7 +453,7 @@ impl GatewayBackend for Backend {
         unavailable_auditors: Vec<String>,
     ) -> Result<BTreeMap<u8, u64>, BackendError> {
         self.prove_recency(RecencyQuery::Immediate).await?;
-        count_holders(self, &unavailable_auditors).await
+        Ok(count_holders(self, &unavailable_auditors).await?.0)
     }
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {

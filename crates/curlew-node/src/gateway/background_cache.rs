@@ -12,8 +12,11 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(900);
 
 struct State<T> {
     is_computing: bool,
-    /// The start and the duration of the last computation.
-    last_attempt: Option<(Instant, Duration)>,
+    /// The start of the last computation.
+    last_start: Option<Instant>,
+    /// The work of the last two results. Only the lesser counts, so that a single pause of the process or of
+    /// a peer delays no refresh.
+    work_durations: [Option<Duration>; 2],
     /// The last result, and the start of its computation.
     value: Option<(T, Instant)>,
 }
@@ -23,7 +26,12 @@ pub(super) struct BackgroundCache<T>(Arc<Mutex<State<T>>>);
 
 impl<T> Default for BackgroundCache<T> {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(State { is_computing: false, last_attempt: None, value: None })))
+        Self(Arc::new(Mutex::new(State {
+            is_computing: false,
+            last_start: None,
+            work_durations: [None; 2],
+            value: None,
+        })))
     }
 }
 
@@ -34,26 +42,31 @@ impl<T: Clone + Send + 'static> BackgroundCache<T> {
         Some((value, started_at.elapsed().as_millis() as u64))
     }
 
-    /// Starts `computation` if `interval_factor` times the duration of the last one has passed since
-    /// that one's start. If it returns `None`, the old value stays.
+    /// Starts `computation` if `interval_factor` times the recent work has passed since the last one's
+    /// start. It returns the value and the duration of its work, without its waits. If it returns `None`,
+    /// the old value stays.
     pub(super) fn refresh_if_due(
         &self,
         interval_factor: u32,
-        computation: impl Future<Output = Option<T>> + Send + 'static,
+        computation: impl Future<Output = Option<(T, Duration)>> + Send + 'static,
     ) {
         let mut state = self.0.lock();
-        let is_due = state.last_attempt.is_none_or(|(started_at, duration)| {
-            started_at.elapsed() >= MIN_REFRESH_INTERVAL.max(duration * interval_factor)
+        let work_duration = state.work_durations.into_iter().flatten().min().unwrap_or_default();
+        let is_due = state.last_start.is_none_or(|started_at| {
+            started_at.elapsed() >= MIN_REFRESH_INTERVAL.max(work_duration * interval_factor)
         });
         if !is_due || std::mem::replace(&mut state.is_computing, true) {
             return;
         }
         let (shared_state, started_at) = (self.0.clone(), Instant::now());
         tokio::spawn(async move {
-            let value = computation.await;
+            let result = computation.await;
             let mut state = shared_state.lock();
-            state.value = value.map(|value| (value, started_at)).or(state.value.take());
-            state.last_attempt = Some((started_at, started_at.elapsed()));
+            if let Some((value, work_duration)) = result {
+                state.value = Some((value, started_at));
+                state.work_durations = [state.work_durations[1], Some(work_duration)];
+            }
+            state.last_start = Some(started_at);
             state.is_computing = false;
         });
     }
@@ -77,7 +90,7 @@ mod tests {
                 cache.refresh_if_due(interval_factor, async move {
                     let number = start_count.fetch_add(1, Ordering::Relaxed) + 1;
                     sleep(Duration::from_secs(5)).await;
-                    (number != 3).then_some(number)
+                    (number != 3).then_some((number, Duration::from_secs(5)))
                 });
                 sleep(Duration::from_secs(1)).await;
             }
@@ -88,5 +101,20 @@ mod tests {
         assert_eq!(poll_each_second(60, 50).await, (Some(2), 2));
         assert_eq!(poll_each_second(20, 4).await, (Some(2), 3));
         assert_eq!(poll_each_second(20, 4).await, (Some(4), 4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_waits_nor_one_slow_computation_delay_a_refresh() {
+        let cache = BackgroundCache::default();
+        let computations = [(10_000, 1), (10_000, 1), (0, 10_000), (0, 1)];
+        for (number, (wait_ms, work_ms)) in computations.into_iter().enumerate() {
+            let duration = Duration::from_millis(wait_ms + work_ms);
+            cache.refresh_if_due(50, async move {
+                sleep(duration).await;
+                Some((number, Duration::from_millis(work_ms)))
+            });
+            sleep(duration + MIN_REFRESH_INTERVAL).await;
+            assert_eq!(cache.get_value().unwrap().0, number);
+        }
     }
 }

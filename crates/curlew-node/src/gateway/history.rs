@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_http::BackendError;
 use curlew_indexer::anonymity::{
@@ -103,14 +104,17 @@ impl Backend {
     }
 
     /// Counts holders from the certified counts or, if no ledger node supplies those, by a scan.
+    /// It also returns the duration of the attempt that has succeeded.
     pub(super) async fn read_holder_counts(
         &self,
         network: Arc<Network>,
         lost: BTreeSet<AuditorId>,
         counts_open_batches: bool,
-    ) -> Result<BTreeMap<u8, u64>, BackendError> {
+    ) -> Result<(BTreeMap<u8, u64>, Duration), BackendError> {
         let count = move |index: &Index, history: Option<&History>| {
-            count_holders(index, history, &network, &lost, counts_open_batches)
+            let started_at = Instant::now();
+            let counts = count_holders(index, history, &network, &lost, counts_open_batches)?;
+            Ok((counts, started_at.elapsed()))
         };
         match self.read_history(count.clone()).await {
             Err(BackendError::Unavailable(_)) => {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use curlew_http::BackendError;
 use curlew_indexer::holder_reports::CLOSING_TIMEOUT;
@@ -9,11 +10,12 @@ use curlew_indexer::holder_reports::CLOSING_TIMEOUT;
 use super::backend::Backend;
 use super::index_wait::IndexWait;
 
-/// Counts the transactions by their holders outside `unavailable_auditors`.
+/// Counts the transactions by their holders outside `unavailable_auditors`. It also returns the duration
+/// of the count itself, without the waits for the ledger.
 pub(super) async fn count_holders(
     backend: &Backend,
     unavailable_auditors: &[String],
-) -> Result<BTreeMap<u8, u64>, BackendError> {
+) -> Result<(BTreeMap<u8, u64>, Duration), BackendError> {
     let are_closed = wait_until_closed(backend, 0..u64::MAX).await?;
     let network = backend.driver.get_network();
     let lost = unavailable_auditors.iter().map(|name| {

@@ -1,8 +1,12 @@
 //! Assembles the overview that the web page shows.
 
-use curlew_api::{CustodySnapshot, FirmHealth, HolderSnapshot, Overview, TimeRange};
+use std::time::{Duration, Instant};
+
+use curlew_api::{CustodySnapshot, FailedDay, FirmHealth, HolderSnapshot, Overview, TimeRange};
 use curlew_http::{BackendError, GatewayBackend};
-use curlew_indexer::overview::{list_firms, read_violations, summarize_maintenance};
+use curlew_indexer::overview::{
+    MaintenanceReport, list_failed_days, list_firms, read_violations, summarize_maintenance,
+};
 use tracing::warn;
 
 use super::backend::Backend;
@@ -13,6 +17,8 @@ use super::driver::Driver;
 const HOLDER_INTERVAL_FACTOR: u32 = 50;
 /// The same after an auditor has left or returned.
 const CHANGED_HOLDER_INTERVAL_FACTOR: u32 = 4;
+/// The same for the failed daily rules.
+const DAY_INTERVAL_FACTOR: u32 = 20;
 /// A ledger node that is further behind the gateway is not shown as the source of a status.
 const MAX_STATUS_LAG_BLOCKS: u64 = 20;
 
@@ -20,7 +26,8 @@ const MAX_STATUS_LAG_BLOCKS: u64 = 20;
 #[derive(Clone, Default)]
 pub(super) struct OverviewCaches {
     holders: BackgroundCache<HolderSnapshot>,
-    maintenance: BackgroundCache<CustodySnapshot>,
+    maintenance: BackgroundCache<MaintenanceReport>,
+    failed_days: BackgroundCache<Vec<FailedDay>>,
 }
 
 pub(super) async fn get_overview(
@@ -56,6 +63,7 @@ pub(super) async fn get_overview(
         violations,
         reaudit_failures,
         stale_days: backend.staleness.list_days(),
+        failed_days: get_failed_days(backend),
         holders: get_holders(backend, &overview.firms),
         custody: get_maintenance(backend, overview.status.ledger_height),
         ..overview
@@ -77,20 +85,39 @@ fn get_holders(backend: &Backend, firms: &[FirmHealth]) -> Option<HolderSnapshot
     let backend = backend.clone();
     cache.refresh_if_due(factor, async move {
         let counts = super::holders::count_holders(&backend, &unavailable_auditors).await;
-        let transactions_by_live_holder_count =
+        let (transactions_by_live_holder_count, work_duration) =
             counts.inspect_err(|error| warn!(%error, "cannot count holders")).ok()?;
-        Some(HolderSnapshot { transactions_by_live_holder_count, unavailable_auditors, age_ms: 0 })
+        let snapshot =
+            HolderSnapshot { transactions_by_live_holder_count, unavailable_auditors, age_ms: 0 };
+        Some((snapshot, work_duration))
     });
     snapshot
 }
 
-fn get_maintenance(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
-    let (ledger, network) = (backend.ledger.clone(), backend.driver.get_network());
-    let cache = &backend.overview_caches.maintenance;
-    cache.refresh_if_due(1, async move {
-        let (node, status) =
-            ledger.fetch_status(height.saturating_sub(MAX_STATUS_LAG_BLOCKS)).await?;
-        Some(summarize_maintenance(&network, node, &status))
+fn get_failed_days(backend: &Backend) -> Option<Vec<FailedDay>> {
+    let (cache, backend) = (&backend.overview_caches.failed_days, backend.clone());
+    cache.refresh_if_due(DAY_INTERVAL_FACTOR, async move {
+        let days = backend.read_prefix(|index, _| {
+            let started_at = Instant::now();
+            Ok((list_failed_days(index)?, started_at.elapsed()))
+        });
+        days.await.inspect_err(|error| warn!(%error, "cannot list the failed daily rules")).ok()?
     });
-    cache.get_value().map(|(value, age_ms)| CustodySnapshot { age_ms, ..value })
+    cache.get_value().map(|(days, _)| days)
+}
+
+fn get_maintenance(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
+    let (cache, backend) = (&backend.overview_caches.maintenance, backend.clone());
+    let last_change = *backend.driver.change_time.borrow();
+    cache.refresh_if_due(1, async move {
+        let min_height = height.saturating_sub(MAX_STATUS_LAG_BLOCKS);
+        let (node, status) = backend.ledger.fetch_status(min_height).await?;
+        let block_age =
+            if status.height <= height { last_change.elapsed() } else { Duration::ZERO };
+        let snapshot = summarize_maintenance(&backend.driver.get_network(), node, &status);
+        let previous = backend.overview_caches.maintenance.get_value().map(|(report, _)| report);
+        let report = MaintenanceReport::new(snapshot, Instant::now(), block_age, previous.as_ref());
+        Some((report, Duration::ZERO))
+    });
+    cache.get_value().map(|(report, _)| report.to_snapshot(Instant::now()))
 }
