@@ -5,13 +5,15 @@ use std::sync::{Arc, LazyLock};
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{
     ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Dealing, Evaluation, HeldSeat, HolderChallenge,
-    HolderPolicy, Holding, RetainedShare, Statement, VerifiedShare, commit, prove_bundle,
-    verify_bundle,
+    HolderIds, HolderPolicy, Holding, RetainedShare, Statement, VerifiedShare, commit,
+    prove_bundle, verify_bundle,
 };
 use curlew_rules::PublicTerms;
 
 use crate::check_round_trip;
 use crate::recording::{MEMBER, RECORDING};
+
+const HOLDERS: HolderIds = [0, 1, 2, 3, 4, 5, 6];
 
 static DEAL: LazyLock<Deal> = LazyLock::new(|| {
     let policy = Arc::new(CompiledPolicy::new(Arc::new(RECORDING.policy.clone())));
@@ -21,7 +23,7 @@ static DEAL: LazyLock<Deal> = LazyLock::new(|| {
     Deal {
         terms: committed.terms(),
         commitment: committed.commitment(),
-        dealing: prove_bundle(vec![committed], &block, 1),
+        dealing: prove_bundle(vec![committed], &block, 1, &[HOLDERS]),
         challenge: HolderChallenge::new(
             &HolderPolicy::new(policy, &Secret::from([3; 32])),
             &Digest([1; 32]),
@@ -42,12 +44,13 @@ struct Deal {
 
 impl Deal {
     fn encode_share(&self, seat: Seat) -> Vec<u8> {
-        collect_bytes(|output| self.dealing.write_shares([(0, seat)], output))
+        collect_bytes(|output| self.dealing.write_shares(&[(0, seat)], output))
     }
 
     fn verify_share(&self, seat: Seat, bytes: &[u8]) -> Option<VerifiedShare> {
         let seats = vec![HeldSeat { position: 1, terms: self.terms, seat }];
-        let statement = Statement { positions: 1..2, member: MEMBER, seats };
+        let statement =
+            Statement { first_position: 1, committees: vec![HOLDERS], member: MEMBER, seats };
         verify_bundle(&self.challenge, &statement, bytes).ok()?.pop()
     }
 }

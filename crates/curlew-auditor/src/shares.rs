@@ -145,8 +145,13 @@ impl ShareSet {
             let start =
                 start.filter(|&start| start >= previous_end).ok_or(DealError::BundleOrder)?;
             previous_end = batch.size().min(start + BUNDLE_SIZE);
-            let positions = get_position(start)..get_position(previous_end);
-            let statement = Statement { positions, member: batch.member, seats };
+            let committees = assignment.committees.get(start..previous_end).unwrap_or_default();
+            let statement = Statement {
+                first_position: get_position(start),
+                committees: committees.iter().map(Committee::to_numbers).collect(),
+                member: batch.member,
+                seats,
+            };
             let verified = verify_bundle(challenge, &statement, bytes)
                 .map_err(|error| DealError::Share(get_position(start), error))?;
             for (&(index, terms), verified) in transactions.iter().zip(verified) {

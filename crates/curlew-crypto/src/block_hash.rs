@@ -72,19 +72,6 @@ impl BlockHasher {
         self
     }
 
-    /// Absorbs the BLAKE3 hash of each 384 bytes of `bytes`, the last of them padded with zeros.
-    ///
-    /// The stripes are hashed in parallel vector lanes. BLAKE3 by itself fills 8 lanes only from
-    /// 8 KiB onwards, and a share has about 2.5 KiB.
-    #[must_use]
-    pub fn absorb_stripes(mut self, bytes: &[u8]) -> Self {
-        for group in bytes.chunks(MAX_LANE_COUNT * STRIPE_LENGTH) {
-            let digests = hash_stripes(group);
-            self = self.absorb(digests[..group.len().div_ceil(STRIPE_LENGTH)].as_flattened());
-        }
-        self
-    }
-
     /// Returns the state.
     #[inline]
     pub fn digest(self) -> Digest {
@@ -92,38 +79,60 @@ impl BlockHasher {
     }
 }
 
-const STRIPE_LENGTH: usize = 6 * BLOCK_LENGTH;
-const MIN_LANE_COUNT: usize = 8;
-const MAX_LANE_COUNT: usize = 16;
-
-/// Returns the BLAKE3 hash of each stripe of `bytes`, followed by unspecified values.
+/// The BLAKE3 hash of each `LENGTH` bytes of several sections. The last stripe of a section is padded with zeros.
 ///
-/// `hash_many` is outside the stable interface of `blake3`, so the manifest pins its version and a
-/// test compares the result with `blake3::hash`.
-fn hash_stripes(bytes: &[u8]) -> [[u8; 32]; MAX_LANE_COUNT] {
-    // The flags of the BLAKE3 specification, table 3.
-    const CHUNK_START: u8 = 1;
-    const CHUNK_END: u8 = 2;
-    const ROOT: u8 = 8;
-    let (stripes, rest) = bytes.as_chunks();
-    let mut last_stripe = [0; STRIPE_LENGTH];
-    last_stripe[..rest.len()].copy_from_slice(rest);
-    let inputs: [_; MAX_LANE_COUNT] =
-        std::array::from_fn(|index| stripes.get(index).unwrap_or(&last_stripe));
-    // Unused lanes are free, while a partial group would be hashed in several passes.
-    let lane_count = bytes.len().div_ceil(STRIPE_LENGTH).next_multiple_of(MIN_LANE_COUNT);
-    let mut digests = [[0; 32]; MAX_LANE_COUNT];
-    Platform::detect().hash_many(
-        &inputs[..lane_count],
-        &INITIAL_STATE,
-        0,
-        IncrementCounter::No,
-        0,
-        CHUNK_START,
-        CHUNK_END | ROOT,
-        digests.as_flattened_mut(),
-    );
-    digests
+/// The stripes are hashed in parallel vector lanes. BLAKE3 by itself fills 8 lanes only from 8 KiB onwards,
+/// and a share has about 5 KiB.
+pub struct StripeHashes<const LENGTH: usize> {
+    hashes: Vec<[u8; 32]>,
+    absorbed_count: usize,
+}
+
+impl<const LENGTH: usize> StripeHashes<LENGTH> {
+    /// `hash_many` is outside the stable interface of `blake3`, so the manifest pins its version and a
+    /// test compares the result with `blake3::hash`.
+    pub fn new(sections: &[&[u8]]) -> Self {
+        // The flags of the BLAKE3 specification, table 3.
+        const CHUNK_START: u8 = 1;
+        const CHUNK_END: u8 = 2;
+        const ROOT: u8 = 8;
+        const MIN_LANE_COUNT: usize = 8;
+        const { assert!(LENGTH.is_multiple_of(BLOCK_LENGTH) && LENGTH <= blake3::CHUNK_LEN) };
+        let rests = sections.iter().map(|section| section.as_chunks::<LENGTH>().1);
+        let rests = rests.filter(|rest| !rest.is_empty());
+        let mut last_stripes = vec![[0; LENGTH]; rests.clone().count()];
+        for (stripe, rest) in last_stripes.iter_mut().zip(rests) {
+            stripe[..rest.len()].copy_from_slice(rest);
+        }
+        // Unused lanes are free, while a partial group would be hashed in several passes.
+        let count: usize = sections.iter().map(|section| section.len().div_ceil(LENGTH)).sum();
+        let lane_count = count.next_multiple_of(MIN_LANE_COUNT);
+        let (mut inputs, mut last_stripes) = (Vec::with_capacity(lane_count), last_stripes.iter());
+        for (stripes, rest) in sections.iter().map(|section| section.as_chunks()) {
+            inputs.extend(stripes);
+            inputs.extend(rest.first().and_then(|_| last_stripes.next()));
+        }
+        inputs.resize(lane_count, const { &[0; LENGTH] });
+        let mut hashes = vec![[0; 32]; lane_count];
+        Platform::detect().hash_many(
+            &inputs,
+            &INITIAL_STATE,
+            0,
+            IncrementCounter::No,
+            0,
+            CHUNK_START,
+            CHUNK_END | ROOT,
+            hashes.as_flattened_mut(),
+        );
+        Self { hashes, absorbed_count: 0 }
+    }
+
+    /// Returns `hasher` after the hashes of the next section, which must be `section`.
+    pub fn absorb_section(&mut self, hasher: BlockHasher, section: &[u8]) -> BlockHasher {
+        let hashes = &self.hashes[self.absorbed_count..][..section.len().div_ceil(LENGTH)];
+        self.absorbed_count += hashes.len();
+        hasher.absorb(hashes.as_flattened())
+    }
 }
 
 #[cfg(test)]
@@ -155,15 +164,21 @@ mod tests {
 
     #[test]
     fn stripes_have_the_hashes_of_the_public_blake3_interface() {
-        for length in [0, 1, 384, 385, 2_570, 3_072, 3_073, 6_144, 6_145, 13_000] {
-            let bytes = create_bytes(length);
-            let digests = bytes.chunks(STRIPE_LENGTH).flat_map(|stripe| {
-                let padded = [stripe, &vec![0; STRIPE_LENGTH - stripe.len()]].concat();
-                *blake3::hash(&padded).as_bytes()
-            });
-            let expected = DOMAIN.create_hasher().absorb(&digests.collect::<Vec<_>>()).digest();
-            let actual = DOMAIN.create_hasher().absorb_stripes(&bytes).digest();
-            assert_eq!(actual, expected, "{length} bytes");
+        const STRIPE_LENGTH: usize = 384;
+        let contents =
+            [0, 1, 384, 385, 2_570, 3_072, 3_073, 6_144, 6_145, 13_000].map(create_bytes);
+        let all_sections = contents.each_ref().map(Vec::as_slice);
+        for sections in all_sections.chunks(1).chain([&all_sections[..]]) {
+            let mut hashes = StripeHashes::<STRIPE_LENGTH>::new(sections);
+            for bytes in sections {
+                let digests = bytes.chunks(STRIPE_LENGTH).flat_map(|stripe| {
+                    let padded = [stripe, &vec![0; STRIPE_LENGTH - stripe.len()]].concat();
+                    *blake3::hash(&padded).as_bytes()
+                });
+                let expected = DOMAIN.create_hasher().absorb(&digests.collect::<Vec<_>>()).digest();
+                let actual = hashes.absorb_section(DOMAIN.create_hasher(), bytes).digest();
+                assert_eq!(actual, expected, "{} bytes", bytes.len());
+            }
         }
     }
 }

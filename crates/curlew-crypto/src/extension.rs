@@ -101,6 +101,16 @@ impl Extension {
         std::iter::successors(Some(Self::ONE), move |&power| Some(power * self))
     }
 
+    /// Returns `self * factor + term`, with one reduction for each word.
+    #[inline(always)]
+    pub fn multiply_add(self, factor: Self, term: Self) -> Self {
+        let [real, imaginary] = self.multiply_wide(factor);
+        Self::new(
+            Element::reduce_product(real + u128::from(term.real.0)),
+            Element::reduce_product(imaginary + u128::from(term.imaginary.0)),
+        )
+    }
+
     /// The unreduced words of the product, each below 2^123.
     #[inline]
     pub(crate) fn multiply_wide(self, other: Self) -> [u128; 2] {

@@ -71,6 +71,13 @@ impl Element {
         Self::reduce_once((product as u64 & MODULUS) + (product >> MODULUS_BITS) as u64)
     }
 
+    /// Returns `self * factor + term`, with one reduction.
+    #[inline]
+    pub const fn multiply_add(self, factor: Self, term: Self) -> Self {
+        let sum = self.multiply_wide(factor) + term.0 as u128;
+        Self::reduce_once((sum as u64 & MODULUS) + (sum >> MODULUS_BITS) as u64)
+    }
+
     /// Returns the multiplicative inverse, or zero for zero.
     pub const fn invert(self) -> Self {
         // The exponent p - 2 is 59 one bits followed by 01. `ones_n` is self^(2^n - 1).

@@ -18,7 +18,7 @@ mod signature;
 mod signature_cache;
 pub mod vector;
 
-pub use block_hash::{BlockHasher, HashDomain};
+pub use block_hash::{BlockHasher, HashDomain, StripeHashes};
 #[doc(hidden)]
 pub use byte_array::macro_support;
 pub use extension::Extension;

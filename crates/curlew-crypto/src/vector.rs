@@ -3,12 +3,10 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
-mod combination;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
 
-pub use self::combination::Combination;
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension};
 
@@ -74,6 +72,20 @@ pub fn multiply(values: &mut [Extension], factors: &[Extension]) {
 pub fn add_scaled(sums: &mut [Extension], terms: &[Extension], scalar: Extension) {
     let terms = &terms[..sums.len()];
     dispatch!(add_scaled(sums, terms, scalar))
+}
+
+/// Subtracts `terms[j]` from each `values[j]`.
+///
+/// # Panics
+/// If `terms` is shorter than `values`.
+#[inline]
+pub fn subtract(values: &mut [Extension], terms: &[Extension]) {
+    let terms = Extension::as_words(&terms[..values.len()]);
+    let pairs = Extension::as_words_mut(values).iter_mut().zip(terms);
+    vectorize(
+        #[inline(always)]
+        move || pairs.for_each(|(value, &term)| *value = *value - term),
+    );
 }
 
 /// The number of words that fill a whole number of bytes when packed.
@@ -163,6 +175,9 @@ mod tests {
             multiply(&mut actual, weights);
             assert_eq!(actual, products);
         }
+        let mut actual = values.to_vec();
+        subtract(&mut actual, weights);
+        assert!(pairs().map(|(value, weight)| value - weight).eq(actual));
         for add_scaled in [add_scaled, portable::add_scaled] {
             let mut actual = values.to_vec();
             add_scaled(&mut actual, weights, scalar);

@@ -84,9 +84,10 @@ impl StoredRecord {
     pub fn matches_payment(&self, payment: &Payment) -> bool {
         let RowInfo { member, terms, .. } = self.info;
         let keys = payment.screening_keys.iter().chain(payment.screening_keys.candidates());
-        let keys = keys.chain(std::iter::repeat(&ScreeningKey::PADDING));
-        let keys =
-            keys.take(terms.size_class.key_count()).map(|key| [key.bucket.into(), key.fingerprint]);
+        let padding =
+            (0..).map(|fingerprint| ScreeningKey { fingerprint, ..ScreeningKey::PADDING });
+        let keys = keys.copied().chain(padding).take(terms.size_class.key_count());
+        let keys = keys.map(|key| [key.bucket.into(), key.fingerprint]);
         let pairs = [[payment.amount, payment.counterparty.0.into()]].into_iter().chain(keys);
         let expected = pairs
             .map(|[real, imaginary]| Extension::new(Element::new(real), Element::new(imaginary)));

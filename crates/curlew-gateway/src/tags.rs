@@ -9,7 +9,7 @@ use curlew_messages::entry::{Tag, hash_leaf};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
-use curlew_proof::{CompiledPolicy, Opening, commit, find_opening};
+use curlew_proof::{CompiledPolicy, Opening, OpeningVersion, create_opening, find_opening};
 use curlew_rules::{Payment, SizeClass};
 
 use crate::keys::{MemberKeys, derive_group_key};
@@ -152,7 +152,7 @@ impl TaggedPayment {
         last_opening
     }
 
-    /// Like [`Self::create_opening`], given the attempt's `leaf`. It finds no opening of version 1.
+    /// Like [`Self::create_opening`], given the attempt's `leaf`.
     pub fn open_leaf(
         &self,
         network: &Network,
@@ -162,17 +162,16 @@ impl TaggedPayment {
         leaf: Digest,
     ) -> Option<Opening> {
         let seed = self.find_seed(keys, row)?;
-        self.payment.iter_derivations(network.get_key_encoding(row.position)).find_map(|payment| {
-            policy.policy().iter_paddings(&payment).find_map(|payment| {
-                keys.iter().find_map(|key| {
-                    let group_key = derive_group_key(network, &**key, self.get_group());
-                    let committed = commit(policy, &payment, &seed, &group_key).ok()?;
-                    if hash_leaf(committed.terms(), committed.commitment()) == leaf {
-                        return Some(committed.create_opening());
-                    }
-                    let former = committed.create_opening().to_version_2();
-                    let (terms, commitment) = former.compute_commitment(policy, &payment).ok()?;
-                    (hash_leaf(terms, commitment) == leaf).then_some(former)
+        let encoding = network.get_key_encoding(row.position);
+        OpeningVersion::ALL.into_iter().find_map(|version| {
+            self.payment.iter_derivations(encoding).find_map(|payment| {
+                policy.policy().iter_paddings(&payment).find_map(|payment| {
+                    keys.iter().find_map(|key| {
+                        let group_key = derive_group_key(network, &**key, self.get_group());
+                        let (opening, terms, commitment) =
+                            create_opening(policy, &payment, &seed, &group_key, version).ok()?;
+                        (hash_leaf(terms, commitment) == leaf).then_some(opening)
+                    })
                 })
             })
         })

@@ -45,6 +45,11 @@ impl Committee {
         self.0
     }
 
+    /// The numbers of the holders' ids, by seat index.
+    pub fn to_numbers(&self) -> [u16; COMMITTEE_SIZE] {
+        self.0.map(|auditor| auditor.0)
+    }
+
     /// Every seat with its holder.
     pub fn seats(&self) -> impl Iterator<Item = (Seat, AuditorId)> + use<> {
         Seat::ALL.into_iter().zip(self.0)

@@ -75,7 +75,7 @@ fn run_batch(
         payments.iter().zip(&seeds).map(|input| commit(input).unwrap()).collect()
     });
     let ((), prove_us) = measure(|| {
-        let dealing = prove_bundle(committed, &network.block, POSITION);
+        let dealing = prove_bundle(committed, &network.block, POSITION, &statements[0].committees);
         for (statement, message) in statements.iter().zip(&mut *messages) {
             write_message(&dealing, statement, message);
         }

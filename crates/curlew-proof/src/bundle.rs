@@ -1,48 +1,49 @@
 //! What the dealer and the holders of a bundle agree on.
 //!
 //! A *bundle* is a run of consecutive transactions of one batch whose proofs share their challenges.
-//! The dealer then passes over the bucket table once for all of them, and a holder evaluates the
-//! rows on a combination of its shares.
+//! The dealer then folds the bucket table once for all of them, and one list of weights gives the
+//! answer of every share.
 
 use curlew_crypto::packing::get_packed_length;
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Seat, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
 use curlew_rules::{MemberId, PublicTerms};
 
 use crate::answer::ShortHash;
-use crate::challenge::RowChallenges;
+use crate::challenge::{HINT_LENGTH, RowChallenges};
 use crate::circuit::Circuit;
-use crate::layout::{Layout, RADIX, is_seeded};
-use crate::query::ShareValues;
+use crate::layout::{Layout, is_seeded};
 use crate::share_tree::get_path_length;
-use crate::transcript::StepHashes;
 
 /// The number of transactions in each bundle of a batch but the last.
 pub const BUNDLE_SIZE: usize = 64;
 
-/// The number of words in [`ShareValues`].
-pub(crate) const VALUE_WORD_COUNT: usize = size_of::<ShareValues>() / size_of::<Element>();
-
-/// Returns the length of the message with the `shares` of a bundle of `size` transactions.
+/// Returns the length of a message with `shares`, and the hashes of `node_count` nodes at `step_count` steps.
 pub(crate) fn get_message_length<'a>(
-    size: usize,
+    node_count: usize,
+    step_count: usize,
     shares: impl Iterator<Item = (&'a Layout, Seat)>,
 ) -> usize {
-    let get_share_length = |(layout, seat): (&Layout, Seat)| {
-        let proof_length = if is_seeded(seat) {
-            size_of::<Digest>() + get_packed_length(2 * (1 + layout.key_count))
-        } else {
-            // The messages replace the transaction's step hashes.
-            get_packed_length(layout.masks.len()) - size_of::<StepHashes>()
-        };
-        size_of::<Digest>() * (1 + get_path_length(seat))
-            + layout.get_byte_count(seat)
-            + proof_length
-            + get_packed_length(VALUE_WORD_COUNT)
-            + get_packed_length(2 * THRESHOLD)
-            + size_of::<ShortHash>() * (COMMITTEE_SIZE - 1)
-    };
-    let share_length: usize = shares.map(get_share_length).sum();
-    get_packed_length(2 * RADIX) + size * size_of::<StepHashes>() + share_length
+    let share_length: usize = shares.map(|(layout, seat)| get_share_length(layout, seat)).sum();
+    1 + get_packed_length(2 * HINT_LENGTH)
+        + node_count * step_count * size_of::<ShortHash>()
+        + share_length
+}
+
+/// Returns the length of one share in a message.
+pub(crate) fn get_share_length(layout: &Layout, seat: Seat) -> usize {
+    size_of::<Digest>() * (1 + get_path_length(seat))
+        + layout.get_byte_count(seat)
+        + get_proof_length(layout, seat)
+        + get_packed_length(2 * THRESHOLD)
+        + size_of::<ShortHash>() * (COMMITTEE_SIZE - 1)
+}
+
+/// Returns the length of the summary, or of the messages and the claims, that `seat` receives.
+pub(crate) fn get_proof_length(layout: &Layout, seat: Seat) -> usize {
+    match is_seeded(seat) {
+        true => size_of::<Digest>() + get_packed_length(2),
+        false => get_packed_length(layout.masks.len()),
+    }
 }
 
 /// The distinct circuits of a bundle. Those of one *class* differ only in their limits, and so have the

@@ -11,7 +11,9 @@ use crate::commitment::{SeatShare, commit_altered};
 use crate::dealing::{Alterations, prove_altered};
 use crate::layout::Layout;
 use crate::witness::write_derived_words;
-use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, prove_bundle};
+use crate::{
+    BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, HolderIds, prove_bundle,
+};
 
 /// A deviation from [`commit`](crate::commit). With the first 5, every share verifies and the
 /// outcome is `IllFormed`.
@@ -60,6 +62,7 @@ pub fn prove_twice(
     payments: Vec<CommittedPayment>,
     challenge: &BlockChallenge,
     first_position: u64,
+    committees: &[HolderIds],
 ) -> [Dealing; 2] {
     struct WrongClaim;
 
@@ -70,15 +73,15 @@ pub fn prove_twice(
     }
 
     let copies = payments.iter().map(duplicate_payment).collect();
-    let second = prove_altered(copies, challenge, first_position, &WrongClaim);
-    [prove_bundle(payments, challenge, first_position), second]
+    let second = prove_altered(copies, challenge, first_position, committees, &WrongClaim);
+    [prove_bundle(payments, challenge, first_position, committees), second]
 }
 
 /// A [`CommittedPayment`] is not `Clone`, because a second proof reveals the payment.
 pub(crate) fn duplicate_payment(payment: &CommittedPayment) -> CommittedPayment {
     CommittedPayment {
         words: payment.words.clone(),
-        generator_keys: payment.generator_keys.clone(),
+        generators: payment.generators.clone(),
         shares: payment.shares.clone(),
         answer_salts: payment.answer_salts.clone(),
         share_tree: payment.share_tree.clone(),

@@ -4,20 +4,21 @@ use std::sync::Arc;
 
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{BlockHasher, Digest, Element, Extension, Hasher, Secret, expand_key};
-use curlew_rules::{BUCKET_COUNT, SizeClass};
+use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, SizeClass};
 
+use crate::CompiledPolicy;
 use crate::authenticator::rows::MAX_COEFFICIENT_COUNT;
 use crate::circuit::MAX_ROW_COUNT;
 use crate::layout::{RADIX, ROUND_COUNT};
-use crate::point::{Basis, fold_runs};
+use crate::point::list_point_weights;
+use crate::term::list_word_weights;
 use crate::transcript::Transcript;
-use crate::{BUNDLE_SIZE, CompiledPolicy};
 
-/// The number of buckets that have the same last digit.
-const TABLE_ROW_LENGTH: usize = 1 << ROUND_COUNT;
+/// The length of the bucket table before the last round of the first sumcheck.
+pub(crate) const HINT_LENGTH: usize = 2 * RADIX;
 
-/// The weights of two private combinations of a holder's shares of a bundle.
-type ShareWeights = [[Element; BUNDLE_SIZE]; 2];
+/// The bucket table, folded at the challenges of the earlier rounds.
+pub(crate) type Hint = [Extension; HINT_LENGTH];
 
 /// What follows from a block's beacon, apart from the bucket table.
 pub(crate) struct RowChallenges {
@@ -34,8 +35,10 @@ pub(crate) struct RowChallenges {
     pub entry_weights: Vec<Extension>,
     /// `entry_weights[j] * j`.
     pub indexed_entry_weights: Vec<Extension>,
-    /// The powers of beta, which combine the equations of all pairs of keys.
-    pub pair_weights: Vec<Extension>,
+    /// Both of those lists as the weights of the words of a flow.
+    pub flow_weights: [Vec<Extension>; 2],
+    /// gamma, the weight of the residues in the lookups.
+    pub residue_weight: Extension,
     /// The powers of chi, which combine a whole share into its consistency value.
     pub consistency_weights: Vec<Extension>,
 }
@@ -49,19 +52,23 @@ impl RowChallenges {
             compute_powers(Extension::from_digest(&digest), count)
         };
         let largest_layout = policy.get_layout(SizeClass::LARGEST);
-        let point_powers = derive_powers("rho", policy.policy().largest_bucket_size() + 2);
-        let entry_weights =
-            derive_powers("beta", policy.policy().member_count().max(MAX_COEFFICIENT_COUNT));
+        let member_count = policy.policy().member_count();
+        let largest_degree = policy.policy().largest_bucket_size().max(MAX_SCREENING_KEY_COUNT);
+        let point_powers = derive_powers("rho", largest_degree + 2);
+        let entry_weights = derive_powers("beta", member_count.max(MAX_COEFFICIENT_COUNT));
+        let indexed_entry_weights: Vec<_> = (entry_weights.iter().zip(0..))
+            .map(|(&weight, index)| weight * Element::new(index))
+            .collect();
         Self {
             hasher: Transcript::start_block(&seed),
             point: point_powers[1],
             point_powers,
             row_weights: derive_powers("alpha", MAX_ROW_COUNT),
-            indexed_entry_weights: (entry_weights.iter().zip(0..))
-                .map(|(&weight, index)| weight * Element::new(index))
-                .collect(),
+            flow_weights: [&entry_weights, &indexed_entry_weights]
+                .map(|weights| list_word_weights(weights[..member_count].iter().copied())),
             entry_weights,
-            pair_weights: derive_powers("beta", largest_layout.pair_slopes.len() / 2),
+            indexed_entry_weights,
+            residue_weight: derive_powers("gamma", 2)[1],
             consistency_weights: derive_powers("chi", largest_layout.word_count() / 2),
             policy,
         }
@@ -105,10 +112,9 @@ impl BlockChallenge {
 /// One holder's private projection of a policy's bucket polynomials. It serves every block.
 pub struct HolderPolicy {
     policy: Arc<CompiledPolicy>,
-    /// z: one private weight per value of a bucket's last digit.
-    hint_weights: [Extension; RADIX],
-    share_weights: ShareWeights,
-    /// For each value of the other digits, its buckets' polynomials combined with `hint_weights`.
+    /// z: one private weight per element of a hint.
+    hint_weights: Hint,
+    /// For each run of [`HINT_LENGTH`] buckets, their polynomials combined with `hint_weights`.
     polynomials: Vec<Vec<Extension>>,
 }
 
@@ -117,12 +123,10 @@ impl HolderPolicy {
     pub fn new(policy: Arc<CompiledPolicy>, private_seed: &Secret) -> Self {
         let key = Hasher::new("proof/holder").chain(private_seed.expose());
         let key = Secret::from(key.chain(policy.policy().digest()).finish().0);
-        let mut words = [[Element::ZERO; BUNDLE_SIZE]; 3];
-        expand_key(&key, words.as_flattened_mut());
-        let [hint_words, share_weights @ ..] = words;
-        let hint_weights = *Extension::from_words(&hint_words).first_chunk().expect("8 of 32");
+        let mut hint_weights = Hint::default();
+        expand_key(&key, Extension::as_words_mut(&mut hint_weights));
         let project = |first_bucket: usize| {
-            let buckets = (first_bucket..BUCKET_COUNT).step_by(TABLE_ROW_LENGTH);
+            let buckets = first_bucket..first_bucket + HINT_LENGTH;
             let polynomials = buckets.map(|bucket| policy.get_polynomial(bucket));
             let length = polynomials.clone().map(<[_]>::len).max().unwrap_or(0);
             let mut sums = vec![Extension::ZERO; length];
@@ -134,9 +138,8 @@ impl HolderPolicy {
             sums
         };
         Self {
-            polynomials: (0..TABLE_ROW_LENGTH).map(project).collect(),
+            polynomials: (0..BUCKET_COUNT).step_by(HINT_LENGTH).map(project).collect(),
             hint_weights,
-            share_weights,
             policy,
         }
     }
@@ -145,9 +148,8 @@ impl HolderPolicy {
 /// A holder's challenges for the commitments that one block ordered.
 pub struct HolderChallenge {
     pub(crate) rows: RowChallenges,
-    pub(crate) hint_weights: [Extension; RADIX],
-    pub(crate) share_weights: ShareWeights,
-    /// The rows of the bucket table, combined with `hint_weights`.
+    pub(crate) hint_weights: Hint,
+    /// Each run of the bucket table, combined with `hint_weights`.
     projected_values: Vec<Extension>,
 }
 
@@ -160,15 +162,16 @@ impl HolderChallenge {
             .iter()
             .map(|polynomial| dot(polynomial, &rows.point_powers))
             .collect();
-        let HolderPolicy { hint_weights, share_weights, .. } = *policy;
-        Self { rows, hint_weights, share_weights, projected_values }
+        Self { rows, hint_weights: policy.hint_weights, projected_values }
     }
 
-    /// Whether `hint` holds each row of the bucket table at the point of `basis`. This costs one
-    /// row instead of all (Freivalds' check).
-    pub(crate) fn is_hint_valid(&self, hint: &[Extension; RADIX], basis: &Basis) -> bool {
-        let [.., last_digit] = &basis.digits;
-        dot(hint, &self.hint_weights)
-            == dot(&fold_runs(&self.projected_values, &basis.run), last_digit)
+    /// Whether `hint` is the bucket table, folded at all but the last coordinate of `point`. This reads one
+    /// value for each run of the table (Freivalds' check).
+    pub(crate) fn is_hint_valid(&self, hint: &Hint, point: &[Extension; ROUND_COUNT]) -> bool {
+        // Two factors of the basis take fewer multiplications than the whole basis.
+        let (first, second) = point[..ROUND_COUNT - 1].split_at(3);
+        let [outer, inner] = [first, second].map(|it| list_point_weights(1 << it.len(), it));
+        let sums = self.projected_values.chunks(inner.len()).map(|values| dot(values, &inner));
+        dot(hint, &self.hint_weights) == dot(&Vec::from_iter(sums), &outer)
     }
 }

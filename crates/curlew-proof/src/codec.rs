@@ -31,21 +31,16 @@ pub(crate) fn read_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], D
     Ok(read_slice(input, N)?.try_into().expect("the slice has N bytes"))
 }
 
-/// Unpacks `words` and returns the bytes that encoded them.
-pub(crate) fn read_words<'a>(
-    input: &mut &'a [u8],
-    words: &mut [Element],
-) -> Result<&'a [u8], DecodeError> {
+pub(crate) fn read_words(input: &mut &[u8], words: &mut [Element]) -> Result<(), DecodeError> {
     let bytes = read_slice(input, packing::get_packed_length(words.len()))?;
-    packing::unpack(bytes, words)?;
-    Ok(bytes)
+    Ok(packing::unpack(bytes, words)?)
 }
 
 pub(crate) fn read_extensions(
     input: &mut &[u8],
     elements: &mut [Extension],
 ) -> Result<(), DecodeError> {
-    read_words(input, Extension::as_words_mut(elements)).map(drop)
+    read_words(input, Extension::as_words_mut(elements))
 }
 
 /// Reads `count` elements.

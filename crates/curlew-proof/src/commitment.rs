@@ -12,13 +12,12 @@ use curlew_rules::{
 use zeroize::Zeroizing;
 
 use crate::answer::ShortHash;
-use crate::hidden::{
-    KEY_WORD_COUNT, SeatRandomness, create_key, hash_hidden_share, write_authenticators,
-};
+use crate::hidden::{KEY_WORD_COUNT, SeatRandomness, create_key, write_authenticators};
 use crate::layout::{Layout, Section, is_seeded};
 use crate::opening::SeatOpening;
 use crate::share_tree::{
-    ShareTree, compute_commitment, hash_identity, hash_share, hash_with_public_inputs,
+    ShareSections, ShareTree, compute_commitment, hash_identity, hash_shares,
+    hash_with_public_inputs,
 };
 use crate::witness::write_witness;
 use crate::{CompiledPolicy, Opening};
@@ -60,8 +59,8 @@ pub struct CommittedPayment {
     pub(crate) terms: PublicTerms,
     /// The plaintext vector.
     pub(crate) words: SecretWords,
-    /// With `words`, the expansions of these keys determine the cubics.
-    pub(crate) generator_keys: [Secret; THRESHOLD - 1],
+    /// With `words`, the expansions of the seats 1 to 3 determine the cubics.
+    pub(crate) generators: [SeatRandomness; THRESHOLD - 1],
     pub(crate) shares: [SeatShare; COMMITTEE_SIZE],
     pub(crate) answer_salts: Zeroizing<[ShortHash; COMMITTEE_SIZE]>,
     pub(crate) hidden_digests: [Digest; COMMITTEE_SIZE],
@@ -102,22 +101,28 @@ pub(crate) fn commit_altered(
     alter_words(layout, &mut words);
 
     let seat_keys = randomness.create_seat_keys();
-    let generator_keys = std::array::from_fn(|index| seat_keys[index].clone());
-    let mut shares = share_vector(layout, seat_keys, &mut words);
+    let seat_randomness = seat_keys.each_ref().map(SeatRandomness::new);
+    let generators = std::array::from_fn(|index| seat_randomness[index].clone());
+    let mut bytes = share_vector(layout, &seat_randomness, &mut words).into_iter();
+    let mut shares =
+        seat_keys.map(|key| SeatShare { key, bytes: bytes.next().expect("bytes for each seat") });
     alter_shares(&mut shares);
 
-    let mut answer_salts = Zeroizing::new([ShortHash::default(); COMMITTEE_SIZE]);
-    let mut share_hashes = [Digest([0; 32]); COMMITTEE_SIZE];
-    let seats = Seat::ALL.map(|seat| {
+    let answer_salts =
+        Zeroizing::new(seat_randomness.each_ref().map(SeatRandomness::get_answer_salt));
+    let sections = Seat::ALL.map(|seat| {
         let share = &shares[seat.index()];
-        let randomness = SeatRandomness::new(&share.key);
-        answer_salts[seat.index()] = randomness.get_answer_salt();
-        let (witness_bytes, hidden_bytes) = share.split_bytes(layout, seat);
-        let hidden_digest = hash_hidden_share(&share.key, hidden_bytes);
-        let opening = SeatOpening { witness_key: randomness.get_witness_key(), hidden_digest };
-        share_hashes[seat.index()] = hash_share(&opening, witness_bytes);
-        opening
+        let witness_key = seat_randomness[seat.index()].get_witness_key();
+        ShareSections {
+            key: &share.key,
+            witness_key,
+            sections: share.split_bytes(layout, seat).into(),
+        }
     });
+    let (seats, share_hashes): (ArrayVec<_, COMMITTEE_SIZE>, ArrayVec<_, COMMITTEE_SIZE>) =
+        hash_shares(sections.into()).unzip();
+    let seats = seats.into_inner().expect("an opening for each seat");
+    let share_hashes = share_hashes.into_inner().expect("a hash for each seat");
     let share_tree = ShareTree::new(share_hashes, Some(hash_identity(&seats, payment)));
     let hidden_digests = seats.map(|seat| seat.hidden_digest);
     let member = payment.member;
@@ -127,7 +132,7 @@ pub(crate) fn commit_altered(
         member,
         terms,
         words,
-        generator_keys,
+        generators,
         shares,
         answer_salts,
         hidden_digests,
@@ -190,6 +195,18 @@ pub(crate) fn encode_payment(
     policy: &CompiledPolicy,
     payment: &Payment,
 ) -> Result<(PublicTerms, SecretWords), CommitError> {
+    let (terms, limit) = check_payment(policy, payment)?;
+    let layout = policy.get_layout(terms.size_class);
+    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
+    write_witness(policy, layout, payment, limit, &mut words);
+    Ok((terms, words))
+}
+
+/// Returns the terms and the limit of `payment`, if it can be encoded.
+pub(crate) fn check_payment(
+    policy: &CompiledPolicy,
+    payment: &Payment,
+) -> Result<(PublicTerms, u64), CommitError> {
     let terms = policy.policy().get_public_terms(payment)?;
     policy.policy().check_eligibility(payment)?;
     if let Some(key_index) = (payment.screening_keys.iter())
@@ -200,11 +217,7 @@ pub(crate) fn encode_payment(
     let limits =
         (policy.policy().get_applicable_limits(payment.kind, payment.member, payment.currency))
             .expect("a payment with public terms has limits");
-    let limit = limits[usize::from(payment.counterparty.0)];
-    let layout = policy.get_layout(terms.size_class);
-    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
-    write_witness(policy, layout, payment, limit, &mut words);
-    Ok((terms, words))
+    Ok((terms, limits[usize::from(payment.counterparty.0)]))
 }
 
 /// Binds the randomness to the content, so that two payments with one seed share no masks.
@@ -232,14 +245,12 @@ fn derive_root_key(
     Secret::from(hasher.absorb(&content).digest().0)
 }
 
-/// Draws the masks and the blinding of `words`, and shares all of it.
-fn share_vector(
+/// Draws the masks and the blinding of `words`, and returns each seat's explicit bytes of all of it.
+pub(crate) fn share_vector(
     layout: &Layout,
-    seat_keys: [Secret; COMMITTEE_SIZE],
+    randomness: &[SeatRandomness; COMMITTEE_SIZE],
     words: &mut [Element],
-) -> [SeatShare; COMMITTEE_SIZE] {
-    let randomness: [_; THRESHOLD] =
-        std::array::from_fn(|index| SeatRandomness::new(&seat_keys[index]));
+) -> [Vec<u8>; COMMITTEE_SIZE] {
     let witness_keys = randomness.each_ref().map(SeatRandomness::get_witness_key);
     let mut bytes = share_witness(layout, layout.get_witness_section(), &witness_keys, words);
     let expand = |seat: Seat, output: &mut [Element]| match is_seeded(seat) {
@@ -248,8 +259,7 @@ fn share_vector(
     };
     let hidden = &mut words[layout.hidden.clone()];
     share_section(layout.get_hidden_section(), hidden, expand, &mut bytes);
-    let mut bytes = bytes.into_iter();
-    seat_keys.map(|key| SeatShare { key, bytes: bytes.next().expect("bytes for each seat") })
+    bytes
 }
 
 /// Returns each seat's explicit bytes of the first `section` of `words`, which the `witness_keys` of

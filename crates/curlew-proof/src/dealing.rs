@@ -8,21 +8,29 @@ use curlew_rules::SizeClass;
 
 use crate::answer::{Answer, AnswerCheck};
 use crate::bundle::{CircuitSet, get_message_length};
+use crate::challenge::Hint;
 use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
-use crate::hidden::SeatRandomness;
-use crate::layout::{RADIX, get_message_count, is_seeded};
+use crate::layout::{get_message_count, is_seeded};
 use crate::prover::{MessageWriter, send_messages};
-use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
+use crate::query::{AnswerWeights, ProofSummary, Query, compute_consistency_value};
 use crate::share_tree::ShareTree;
-use crate::transcript::{BundleTranscript, LeafHasher, LeafPrefix, StepHashes, Transcript};
-use crate::{BUNDLE_SIZE, BlockChallenge, CommittedPayment, CompiledPolicy};
+use crate::step_tree::{HolderIds, StepTree};
+use crate::transcript::{
+    BundleTranscript, LeafHasher, LeafPrefix, MIN_STEP_COUNT, StepHashes, Transcript,
+    get_step_count,
+};
+use crate::{BlockChallenge, CommittedPayment, CompiledPolicy};
 
 /// The shares and the proofs of the payments of one bundle.
 pub struct Dealing {
     policy: Arc<CompiledPolicy>,
-    hint: [Extension; RADIX],
+    step_count: usize,
+    hint: Hint,
+    step_tree: StepTree,
+    /// The hashes of each node of `step_tree`.
+    nodes: Vec<StepHashes>,
     payments: Vec<ProvedPayment>,
 }
 
@@ -30,12 +38,9 @@ struct ProvedPayment {
     size_class: SizeClass,
     shares: [SeatShare; COMMITTEE_SIZE],
     share_tree: ShareTree,
-    step_hashes: StepHashes,
     /// The summary for the seats 1 to 3, then the messages and the claims for the others.
     proof_bytes: Vec<u8>,
     summary_length: usize,
-    /// Each of the [`ShareValues`] at the points 0 to 3.
-    value_cubics: [[Extension; THRESHOLD]; 3],
     answer_check: AnswerCheck,
     leaf: Digest,
 }
@@ -44,6 +49,11 @@ struct ProvedPayment {
 pub(crate) trait Alterations {
     fn alter_quotient_values(&self, _values: &mut [Extension]) {}
 
+    /// `_step` counts the quotients' values as step 0.
+    fn alter_coefficients(&self, _step: usize, _coefficients: &mut [Extension]) {}
+
+    fn alter_slots(&self, _factors: &mut [Extension]) {}
+
     /// `_index` is that of the payment in its bundle, here and below.
     fn alter_claims(&self, _index: usize, _claims: &mut [Extension]) {}
 
@@ -51,14 +61,8 @@ pub(crate) trait Alterations {
 
     fn alter_summary(&self, _summary: &mut ProofSummary) {}
 
-    /// `_values` and `_answers` are those at the points 0 to 3.
-    fn alter_answers(
-        &self,
-        _index: usize,
-        _values: &mut [ShareValues; THRESHOLD],
-        _answers: &mut [Extension; THRESHOLD],
-    ) {
-    }
+    /// `_answers` are those at the points 0 to 3.
+    fn alter_answers(&self, _index: usize, _answers: &mut [Extension; THRESHOLD]) {}
 }
 
 impl Alterations for () {}
@@ -68,24 +72,27 @@ impl Alterations for () {}
 /// them.
 ///
 /// # Panics
-/// If there are more than [`BUNDLE_SIZE`], or `challenge` belongs to another policy than a commitment.
+/// If there are more than [`BUNDLE_SIZE`](crate::BUNDLE_SIZE), `committees` has another length, or
+/// `challenge` belongs to another policy than a commitment.
 pub fn prove_bundle(
     payments: Vec<CommittedPayment>,
     challenge: &BlockChallenge,
     first_position: u64,
+    committees: &[HolderIds],
 ) -> Dealing {
-    prove_altered(payments, challenge, first_position, &())
+    prove_altered(payments, challenge, first_position, committees, &())
 }
 
 pub(crate) fn prove_altered(
     mut payments: Vec<CommittedPayment>,
     challenge: &BlockChallenge,
     first_position: u64,
+    committees: &[HolderIds],
     alterations: &impl Alterations,
 ) -> Dealing {
-    assert!(payments.len() <= BUNDLE_SIZE, "bundle has {} payments", payments.len());
+    assert_eq!(payments.len(), committees.len(), "each payment has a committee");
     let (rows, table) = (&challenge.rows, &challenge.bucket_values);
-    let positions = first_position..first_position + payments.len() as u64;
+    let step_tree = StepTree::new(committees);
     let mut set = CircuitSet::new(rows);
     let circuit_ids = Vec::from_iter(payments.iter().map(|payment| {
         let policy_digest = rows.policy.policy().digest();
@@ -96,32 +103,35 @@ pub(crate) fn prove_altered(
     let mut writers = Vec::with_capacity(payments.len());
     for ((payment, &id), position) in payments.iter_mut().zip(&circuit_ids).zip(first_position..) {
         let transcript = Transcript::new(rows, &payment.commitment, position);
-        let mut writer =
-            MessageWriter::new(set.get_circuit(id), table, transcript, &mut payment.words);
-        alterations.alter_quotient_values(&mut writer.quotient_values);
-        writers.push(writer);
+        writers.push(MessageWriter::new(set.get_circuit(id), transcript, &mut payment.words));
     }
-    let mut transcript = BundleTranscript::new(rows, &positions);
-    let mut query = send_messages(table, &mut transcript, &mut writers, |index, claims| {
-        alterations.alter_claims(index, claims);
-    });
+    let step_counts = set.list_classes().map(|circuit| get_step_count(circuit.layout.key_count));
+    let step_count = step_counts.max().unwrap_or(MIN_STEP_COUNT);
+    let mut transcript = BundleTranscript::new(rows, &step_tree, first_position, step_count);
+    let mut query = send_messages(table, &mut transcript, &mut writers, alterations);
     alterations.alter_query(&mut query);
     let proofs = Vec::from_iter(writers.into_iter().map(|it| (it.transcript, it.messages)));
 
-    let mut weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
-    let leaf_prefix = transcript.finish();
+    let weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
+    let (leaf_prefix, nodes) = (transcript.get_leaf_prefix(), transcript.nodes);
     let mut proved = Vec::with_capacity(payments.len());
     for (index, (payment, (transcript, messages))) in payments.into_iter().zip(proofs).enumerate() {
-        let (circuit, position) =
-            (set.get_circuit(circuit_ids[index]), first_position + index as u64);
-        let proof = SentProof { circuit, index, position, leaf_prefix, transcript, messages };
+        let circuit = set.get_circuit(circuit_ids[index]);
+        let proof = SentProof { circuit, index, leaf_prefix, transcript, messages };
         proved.push(proof.publish_answers(
             payment,
-            &mut weights[circuit_ids[index].class_index],
+            &weights[circuit_ids[index].class_index],
             alterations,
         ));
     }
-    Dealing { policy: rows.policy.clone(), hint: query.hint, payments: proved }
+    Dealing {
+        policy: rows.policy.clone(),
+        step_count,
+        hint: query.hint,
+        step_tree,
+        nodes,
+        payments: proved,
+    }
 }
 
 /// A proof after its last step.
@@ -129,7 +139,6 @@ struct SentProof<'a> {
     circuit: &'a Circuit<'a>,
     /// The payment's index in its bundle.
     index: usize,
-    position: u64,
     leaf_prefix: LeafPrefix,
     transcript: Transcript,
     messages: Vec<Extension>,
@@ -140,57 +149,48 @@ impl SentProof<'_> {
     fn publish_answers(
         self,
         mut payment: CommittedPayment,
-        weights: &mut AnswerWeights,
+        weights: &AnswerWeights,
         alterations: &impl Alterations,
     ) -> ProvedPayment {
-        let Self { circuit, index, position, leaf_prefix, transcript, messages } = self;
+        let Self { circuit, index, leaf_prefix, transcript, messages } = self;
         let layout = circuit.layout;
         let claims = &messages[get_message_count(layout.key_count)..];
         let mut summary = ProofSummary::new(transcript.digest(), claims);
         alterations.alter_summary(&mut summary);
 
         let words = &mut payment.words[..];
-        let (mut values, mut answers) =
-            ([ShareValues::default(); THRESHOLD], [Extension::ZERO; THRESHOLD]);
+        let [mut consistency_values, mut answers] = [[Extension::ZERO; THRESHOLD]; 2];
         for point in 0..THRESHOLD {
-            if let Some(key_index) = point.checked_sub(1) {
-                SeatRandomness::new(&payment.generator_keys[key_index]).expand_share(layout, words);
+            if let Some(seat_index) = point.checked_sub(1) {
+                payment.generators[seat_index].expand_share(layout, words);
             }
-            let (limit_product, digits) =
-                (circuit.compute_limit_product(words), layout.list_last_digits(words));
-            values[point] = weights.compute_values(words);
-            answers[point] =
-                weights.combine_values(limit_product, digits, &values[point], &summary);
+            consistency_values[point] = compute_consistency_value(circuit, words);
+            answers[point] = weights.combine_words(circuit, words, &summary);
         }
         answers[0] += -weights.combine_claims(claims);
-        alterations.alter_answers(index, &mut values, &mut answers);
-        let value_cubics @ [consistency_values, ..]: [_; 3] =
-            std::array::from_fn(|index| std::array::from_fn(|point| values[point][index]));
+        alterations.alter_answers(index, &mut answers);
         let hashes = Seat::ALL.map(|seat| {
             let (value, salt) =
                 (evaluate_at_seat(&answers, seat), payment.answer_salts[seat.index()]);
             Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
         });
-        let leaf_hasher =
-            LeafHasher::new(leaf_prefix, &payment.commitment, position, &summary, &hashes);
+        let leaf_hasher = LeafHasher::new(leaf_prefix, &payment.commitment, &summary, &hashes);
         let answer_weight = leaf_hasher.get_answer_weight();
         let cubic =
             std::array::from_fn(|point| consistency_values[point] + answer_weight * answers[point]);
 
-        let element_count = 2 + summary.multipliers.len() + messages.len();
+        let element_count = 3 + messages.len();
         let mut proof_bytes = Vec::with_capacity(size_of::<Extension>() * element_count);
         proof_bytes.extend_from_slice(&summary.digest.0);
-        write_extensions(&summary.multipliers, &mut proof_bytes);
+        write_extensions(&[summary.multiplier], &mut proof_bytes);
         let summary_length = proof_bytes.len();
         write_extensions(&messages, &mut proof_bytes);
         ProvedPayment {
             size_class: payment.terms.size_class,
             shares: payment.shares,
             share_tree: payment.share_tree,
-            step_hashes: transcript.get_step_hashes(),
             proof_bytes,
             summary_length,
-            value_cubics,
             answer_check: AnswerCheck { hashes, answer_weight, cubic },
             leaf: leaf_hasher.finish(&cubic),
         }
@@ -204,34 +204,33 @@ impl Dealing {
     }
 
     /// The number of bytes that [`Self::write_shares`] appends for `seats`.
-    pub fn get_message_length(&self, seats: impl IntoIterator<Item = (usize, Seat)>) -> usize {
+    pub fn get_message_length(&self, seats: &[(usize, Seat)]) -> usize {
         let get_layout = |index: usize| self.policy.get_layout(self.payments[index].size_class);
-        let shares = seats.into_iter().map(|(index, seat)| (get_layout(index), seat));
-        get_message_length(self.payments.len(), shares)
+        let shares = seats.iter().map(|&(index, seat)| (get_layout(index), seat));
+        let node_count = self.step_tree.select_nodes(seats.iter().copied()).received.len();
+        get_message_length(node_count, self.step_count, shares)
     }
 
     /// Appends the message for the holder of `seats`, which no other holder may see. They strictly
     /// ascend by the payment's index in the bundle.
-    pub fn write_shares(
-        &self,
-        seats: impl IntoIterator<Item = (usize, Seat)>,
-        output: &mut Vec<u8>,
-    ) {
+    pub fn write_shares(&self, seats: &[(usize, Seat)], output: &mut Vec<u8>) {
+        output.push(self.step_count as u8);
         write_extensions(&self.hint, output);
-        let mut seats = seats.into_iter().peekable();
-        for (index, payment) in self.payments.iter().enumerate() {
-            let seat = seats.next_if(|&(next_index, _)| next_index == index).map(|(_, seat)| seat);
-            if seat.is_none_or(is_seeded) {
-                output.extend_from_slice(payment.step_hashes.as_flattened());
-            }
-            seat.into_iter().for_each(|seat| payment.write_share(seat, output));
+        for node in self.step_tree.select_nodes(seats.iter().copied()).received {
+            output.extend_from_slice(self.nodes[node][..self.step_count].as_flattened());
         }
+        seats.iter().for_each(|&(index, seat)| self.payments[index].write_share(seat, output));
     }
 }
 
 /// Returns the length of the message for `seat` of a bundle with one payment of `size_class`.
 pub fn get_share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
-    get_message_length(1, std::iter::once((policy.get_layout(size_class), seat)))
+    let step_count = get_step_count(size_class.key_count());
+    get_message_length(
+        is_seeded(seat).into(),
+        step_count,
+        std::iter::once((policy.get_layout(size_class), seat)),
+    )
 }
 
 impl ProvedPayment {
@@ -244,9 +243,6 @@ impl ProvedPayment {
         }
         let (summary, messages) = self.proof_bytes.split_at(self.summary_length);
         output.extend_from_slice(if is_seeded(seat) { summary } else { messages });
-        let values: ShareValues =
-            std::array::from_fn(|index| evaluate_at_seat(&self.value_cubics[index], seat));
-        write_extensions(&values, output);
         self.answer_check.write_for_seat(seat, output);
     }
 }

@@ -4,7 +4,7 @@
 //! sender's other payments must be shared with other randomness. That includes the masks and the
 //! blinding: the proof's public values depend on the authenticators, and would give the group's key.
 
-use curlew_crypto::{Digest, Element, Extension, HashDomain, Secret, expand_key};
+use curlew_crypto::{Element, Extension, Secret, expand_key};
 use curlew_rules::TransactionKind;
 use zeroize::Zeroizing;
 
@@ -32,6 +32,7 @@ pub(crate) fn create_key(words: &[Element]) -> Secret {
 }
 
 /// The expansion of a seat's key.
+#[derive(Clone)]
 pub(crate) struct SeatRandomness(Zeroizing<[Element; SALT_START + 2]>);
 
 impl SeatRandomness {
@@ -83,12 +84,6 @@ impl SeatRandomness {
     }
 }
 
-/// Hashes a seat's hidden share. The opening reveals the digest, so the key is its salt.
-pub(crate) fn hash_hidden_share(seat_key: &Secret, explicit_bytes: &[u8]) -> Digest {
-    static DOMAIN: HashDomain = HashDomain::new("proof/hidden");
-    DOMAIN.create_hasher().absorb_parts([seat_key.expose()]).absorb(explicit_bytes).digest()
-}
-
 /// Writes the authenticators of the record and of the flow in `words` under their keys, and the
 /// words that prove their tags.
 pub(crate) fn write_authenticators(
@@ -109,9 +104,10 @@ pub(crate) fn write_authenticators(
 
 #[cfg(test)]
 mod tests {
-    use curlew_crypto::Seat;
+    use curlew_crypto::{Digest, Seat};
 
     use super::*;
+    use crate::share_tree::{ShareSections, hash_shares};
 
     #[test]
     fn hidden_digest_depends_on_each_byte_of_the_key_and_of_the_share() {
@@ -122,7 +118,9 @@ mod tests {
                 let bytes =
                     Vec::from_iter((0..length).map(|at| u8::from(Some(at) == changed_index)));
                 let (&key, explicit_bytes) = bytes.split_first_chunk().unwrap();
-                hash_hidden_share(&Secret::from(key), explicit_bytes)
+                let (key, witness_key) = (&Secret::from(key), Secret::from([0; 32]));
+                let share = ShareSections { key, witness_key, sections: [&[], explicit_bytes] };
+                hash_shares(vec![share]).next().unwrap().0.hidden_digest
             };
             for index in 0..length {
                 assert_ne!(compute_digest(Some(index)), compute_digest(None), "{seat:?}, {index}");

@@ -19,38 +19,28 @@ pub(crate) const LIMB_BITS: usize = MAX_AMOUNT.count_ones() as usize / 2;
 pub(crate) const BIT_COUNT: usize = 3 * LIMB_BITS + 1;
 
 /// A bucket index has `DIGIT_COUNT` digits of `DIGIT_BITS` bits, lowest first.
-pub(crate) const DIGIT_COUNT: usize = 4;
-pub(crate) const DIGIT_BITS: usize = 3;
+pub(crate) const DIGIT_COUNT: usize = 6;
+pub(crate) const DIGIT_BITS: usize = 2;
 pub(crate) const RADIX: usize = 1 << DIGIT_BITS;
 const _: () = assert!(RADIX.pow(DIGIT_COUNT as u32) == BUCKET_COUNT);
 /// A digit is shared as a one-hot vector without entry 0, which the other entries imply.
 pub(crate) const ONE_HOT_LENGTH: usize = RADIX - 1;
-pub(crate) type OneHot = [Element; ONE_HOT_LENGTH];
 
-/// The sumcheck runs over every digit but the last, which the hint covers.
-pub(crate) const ROUND_COUNT: usize = CLAIMED_DIGIT_COUNT * DIGIT_BITS;
-/// The digits that the sumcheck runs over. It is also the degree of the final product in the claims.
-pub(crate) const CLAIMED_DIGIT_COUNT: usize = DIGIT_COUNT - 1;
+/// The dealer claims a value for every digit but the lowest, in which the answer is linear.
+pub(crate) const CLAIM_COUNT: usize = DIGIT_COUNT - 1;
+/// The first sumcheck runs over the bits of those digits, highest first.
+pub(crate) const ROUND_COUNT: usize = CLAIM_COUNT * DIGIT_BITS;
 
-/// The number of masked messages: the value of each quotient but the last, two coefficients per
-/// round, then those of the final product.
+/// The number of rounds of the second sumcheck. It has a slot for each key, one for the rows and one
+/// for the masks of the claims.
+pub(crate) const fn get_slot_round_count(key_count: usize) -> usize {
+    (key_count + 2).next_power_of_two().ilog2() as usize
+}
+
+/// The number of masked messages: the value of each quotient, then the coefficients of each round
+/// without the linear one.
 pub(crate) const fn get_message_count(key_count: usize) -> usize {
-    key_count - 1 + 2 * ROUND_COUNT + CLAIMED_DIGIT_COUNT
-}
-
-/// The number of tables whose masked values the dealer claims: the left factors, then the digits.
-pub(crate) const fn get_claim_count(key_count: usize) -> usize {
-    1 + CLAIMED_DIGIT_COUNT * key_count
-}
-
-/// The number of pairs of screening keys.
-pub(crate) const fn get_pair_count(key_count: usize) -> usize {
-    key_count * (key_count - 1) / 2
-}
-
-/// Returns the indices of each pair of screening keys.
-pub(crate) fn list_pairs(key_count: usize) -> impl Iterator<Item = [usize; 2]> {
-    (1..key_count).flat_map(|second| (0..second).map(move |first| [first, second]))
+    key_count + 2 * ROUND_COUNT + DIGIT_COUNT * get_slot_round_count(key_count)
 }
 
 /// Returns the low limb of `value` as the real word and its other bits as the imaginary word.
@@ -124,8 +114,9 @@ pub(crate) struct Layout {
     pub outcome: Range<usize>,
     /// The limbs of the limit.
     pub limit: Range<usize>,
-    /// Per pair of keys, the difference of remainder + i * bucket divided by that of the fingerprints.
-    pub pair_slopes: Range<usize>,
+    /// What keeps the lookups of two keys from cancelling: the residue of 1 / D at each fingerprint, then
+    /// the coefficients of D below its leading 1. The roots of D are the fingerprints.
+    pub separation: Range<usize>,
     /// The bits of the amount and of the distance, lowest first, then whether the high limbs of the
     /// amount and the limit are equal.
     pub bits: Range<usize>,
@@ -154,8 +145,29 @@ pub(crate) struct Layout {
     pub hidden: Range<usize>,
 }
 
+/// The word counts that differ between the versions of an opening.
+pub(crate) struct FormatSizes {
+    pub separation: usize,
+    pub one_hots: usize,
+    pub masks: usize,
+}
+
 impl Layout {
     pub fn new(key_count: usize, member_count: usize, largest_bucket_size: usize) -> Self {
+        let sizes = FormatSizes {
+            separation: 2 * key_count,
+            one_hots: key_count * DIGIT_COUNT * ONE_HOT_LENGTH,
+            masks: 2 * (get_message_count(key_count) + CLAIM_COUNT),
+        };
+        Self::from_sizes(key_count, member_count, largest_bucket_size, sizes)
+    }
+
+    pub fn from_sizes(
+        key_count: usize,
+        member_count: usize,
+        largest_bucket_size: usize,
+        sizes: FormatSizes,
+    ) -> Self {
         let retained = RetainedLayout::new(key_count, member_count);
         let mut cursor = Cursor(retained.flow.end);
         let tag_proof = ProofSize::new(&retained);
@@ -165,19 +177,19 @@ impl Layout {
             retained,
             outcome: cursor.take(2),
             limit: cursor.take(2),
-            pair_slopes: cursor.take(2 * get_pair_count(key_count)),
+            separation: cursor.take(sizes.separation),
             bits: cursor.take(BIT_COUNT),
             signed_distance: cursor.take(1).start,
             amount_inverse: cursor.take(1).start,
             product_inverse: cursor.take(1).start,
             remainders: cursor.take(key_count),
             remainder_products: cursor.take(key_count - 1),
-            one_hots: cursor.take(key_count * DIGIT_COUNT * ONE_HOT_LENGTH),
+            one_hots: cursor.take(sizes.one_hots),
             // The authenticators and the masks start at even indices.
             quotient: cursor.take(largest_bucket_size + (cursor.0 + largest_bucket_size) % 2),
             authenticators: cursor.take(2 * AUTHENTICATOR_WORD_COUNT),
             tag_intermediates: cursor.take(tag_proof.word_count.next_multiple_of(2)),
-            masks: cursor.take(2 * (get_message_count(key_count) + get_claim_count(key_count))),
+            masks: cursor.take(sizes.masks),
             hidden: cursor.take(2),
         };
         layout.hidden.start = layout.authenticators.start;
@@ -215,10 +227,9 @@ impl Layout {
         Cursor(self.one_hots.start + vector_index * ONE_HOT_LENGTH).take(ONE_HOT_LENGTH)
     }
 
-    /// Returns the last digit of each screening key in `words`.
-    pub fn list_last_digits<'a>(&self, words: &'a [Element]) -> impl Iterator<Item = &'a OneHot> {
-        let keys = words[self.one_hots.clone()].as_chunks().0.as_chunks::<DIGIT_COUNT>().0;
-        keys.iter().map(|[.., last_digit]| last_digit)
+    /// Returns the word index of the bucket of a screening key. Its fingerprint follows.
+    pub fn get_key_start(&self, key_index: usize) -> usize {
+        self.retained.record.start + 2 + 2 * key_index
     }
 
     /// Returns the bucket and the fingerprint of each screening key in `words`.

@@ -37,10 +37,11 @@ mod prover;
 mod query;
 mod retained;
 mod share_tree;
+mod step_tree;
+mod term;
 #[cfg(test)]
 mod tests;
 mod transcript;
-mod value_check;
 mod verifier;
 mod witness;
 
@@ -52,7 +53,8 @@ pub use commitment::{CommitError, CommittedPayment, commit};
 pub use dealing::{Dealing, get_share_length, prove_bundle};
 pub use evaluation::{AnswerError, Evaluation};
 pub use holding::Holding;
-pub use opening::{OPENING_LENGTH, Opening, find_opening};
+pub use opening::{OPENING_LENGTH, Opening, OpeningVersion, create_opening, find_opening};
 pub use policy::CompiledPolicy;
 pub use retained::{RetainedShare, ShareContent, ShareWords, expand_seeded_share};
+pub use step_tree::HolderIds;
 pub use verifier::{HeldSeat, ShareError, Statement, VerifiedShare, verify_bundle};

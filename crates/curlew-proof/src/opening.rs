@@ -3,8 +3,8 @@
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Secret};
 use curlew_rules::{Payment, PublicTerms};
 
-use crate::commitment::{DealerRandomness, encode_payment, share_witness};
-use crate::compat::opening_v1;
+use crate::commitment::{encode_payment, share_witness};
+use crate::compat::{opening_v1, opening_v3};
 use crate::share_tree::{ShareTree, compute_commitment, hash_identity, hash_share};
 use crate::{CommitError, CompiledPolicy, commit};
 
@@ -13,12 +13,21 @@ pub const OPENING_LENGTH: usize = SEATS_LENGTH + 1;
 const SEATS_LENGTH: usize = COMMITTEE_SIZE * 2 * size_of::<Digest>();
 
 /// The format of a sharing. An opening of version 1 has no version byte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Version {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OpeningVersion {
+    /// The opening also reveals the masks.
     One = 1,
+    /// The masks are hidden.
     Two = 2,
     /// The shares of version 2, under a commitment that also binds the id and the fields of the parties.
     Three = 3,
+    /// The witness has distinct fingerprints and base-4 digits. This is the version of [`commit`].
+    Four = 4,
+}
+
+impl OpeningVersion {
+    /// Every version, the newest first.
+    pub const ALL: [Self; 4] = [Self::Four, Self::Three, Self::Two, Self::One];
 }
 
 /// What the hash of one seat's share depends on, besides the payment.
@@ -33,7 +42,25 @@ pub(crate) struct SeatOpening {
 #[derive(Clone, Debug)]
 pub struct Opening {
     pub(crate) seats: [SeatOpening; COMMITTEE_SIZE],
-    version: Version,
+    version: OpeningVersion,
+}
+
+/// Returns the opening, the terms and the commitment that the [`commit`] of `version` gives for the other arguments.
+pub fn create_opening(
+    policy: &CompiledPolicy,
+    payment: &Payment,
+    seed: &Secret,
+    group_key: &Secret,
+    version: OpeningVersion,
+) -> Result<(Opening, PublicTerms, Digest), CommitError> {
+    if version == OpeningVersion::Four {
+        let committed = commit(policy, payment, seed, group_key)?;
+        return Ok((committed.create_opening(), committed.terms, committed.commitment));
+    }
+    let seats = opening_v3::create_seat_openings(policy, payment, seed, group_key, version)?;
+    let opening = Opening { seats, version };
+    let (terms, commitment) = opening.compute_commitment(policy, payment)?;
+    Ok((opening, terms, commitment))
 }
 
 /// Returns the opening that [`commit`] gives for the other arguments, or that of an earlier version if
@@ -45,42 +72,32 @@ pub fn find_opening(
     group_key: &Secret,
     commitment: &Digest,
 ) -> Result<Opening, CommitError> {
-    let committed = commit(policy, payment, seed, group_key)?;
-    if committed.commitment == *commitment {
-        return Ok(committed.create_opening());
-    }
-    let layout = policy.get_layout(committed.terms.size_class);
-    let randomness = DealerRandomness::new(policy, payment, &committed.terms, seed);
-    let seats = opening_v1::create_seat_openings(layout, &committed.words, &randomness);
-    let current = committed.create_opening();
-    for opening in [current.to_version_2(), Opening { seats, version: Version::One }] {
-        if opening.compute_commitment(policy, payment)?.1 == *commitment {
+    let mut newest = None;
+    for version in OpeningVersion::ALL {
+        let (opening, _, actual) = create_opening(policy, payment, seed, group_key, version)?;
+        if actual == *commitment {
             return Ok(opening);
         }
+        newest.get_or_insert(opening);
     }
-    Ok(current)
+    Ok(newest.expect("there is a version"))
 }
 
 impl Opening {
     pub(crate) fn new(seats: [SeatOpening; COMMITTEE_SIZE]) -> Self {
-        Self { seats, version: Version::Three }
-    }
-
-    /// Returns the opening that release 0.2.0 derived from the same arguments of [`commit`].
-    pub fn to_version_2(&self) -> Self {
-        Self { seats: self.seats.clone(), version: Version::Two }
+        Self { seats, version: OpeningVersion::Four }
     }
 
     /// Whether the commitment covers the payment's id and the field of each party.
     pub fn binds_payment_id(&self) -> bool {
-        !matches!(self.version, Version::One | Version::Two)
+        self.version >= OpeningVersion::Three
     }
 
     /// Returns each seat's witness key and the digest of its hidden share, then the version.
     pub fn to_bytes(&self) -> Vec<u8> {
         let fields =
             self.seats.iter().flat_map(|seat| [*seat.witness_key.expose(), seat.hidden_digest.0]);
-        let version = (self.version != Version::One).then_some(self.version as u8);
+        let version = (self.version != OpeningVersion::One).then_some(self.version as u8);
         fields.flatten().chain(version).collect()
     }
 
@@ -88,9 +105,8 @@ impl Opening {
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (fields, suffix) = bytes.split_at_checked(SEATS_LENGTH)?;
         let version = match *suffix {
-            [] => Version::One,
-            [version] if version == Version::Two as u8 => Version::Two,
-            [version] if version == Version::Three as u8 => Version::Three,
+            [] => OpeningVersion::One,
+            [byte @ 2..=u8::MAX] => OpeningVersion::ALL.into_iter().find(|&it| it as u8 == byte)?,
             _ => return None,
         };
         let fields = fields.as_chunks().0;
@@ -108,18 +124,25 @@ impl Opening {
         policy: &CompiledPolicy,
         payment: &Payment,
     ) -> Result<(PublicTerms, Digest), CommitError> {
-        let (terms, mut words) = encode_payment(policy, payment)?;
         let witness_keys = self.seats.each_ref().map(|seat| seat.witness_key.clone());
-        let layout = policy.get_layout(terms.size_class);
-        let section = match self.version {
-            Version::One => opening_v1::get_witness_section(layout),
-            Version::Two | Version::Three => layout.get_witness_section(),
+        let (terms, share_hashes) = if self.version == OpeningVersion::Four {
+            let (terms, mut words) = encode_payment(policy, payment)?;
+            let layout = policy.get_layout(terms.size_class);
+            let shares =
+                share_witness(layout, layout.get_witness_section(), &witness_keys, &mut words);
+            (terms, std::array::from_fn(|index| hash_share(&self.seats[index], &shares[index])))
+        } else {
+            let (terms, layout, mut words) = opening_v3::encode_payment(policy, payment)?;
+            let section = match self.version {
+                OpeningVersion::One => opening_v1::get_witness_section(&layout),
+                _ => layout.get_witness_section(),
+            };
+            let shares = share_witness(&layout, section, &witness_keys, &mut words);
+            let hash_share =
+                |index: usize| opening_v3::hash_share(&self.seats[index], &shares[index]);
+            (terms, std::array::from_fn(hash_share))
         };
-        let shares = share_witness(layout, section, &witness_keys, &mut words);
-        let share_hashes =
-            std::array::from_fn(|index| hash_share(&self.seats[index], &shares[index]));
-        let identity_hash =
-            (self.version == Version::Three).then(|| hash_identity(&self.seats, payment));
+        let identity_hash = self.binds_payment_id().then(|| hash_identity(&self.seats, payment));
         let share_root = ShareTree::new(share_hashes, identity_hash).root();
         let policy_digest = policy.policy().digest();
         Ok((terms, compute_commitment(&policy_digest, payment.member, &terms, &share_root)))

@@ -1,65 +1,83 @@
-//! The multilinear Lagrange basis at the sumcheck's final point.
+//! Tables as multilinear polynomials, and their values at a sumcheck's point.
+//!
+//! A round pads a table with zeros to an even length, and pairs each entry of its first half with one of
+//! its second half. A table whose length is a power of 2 is thus folded from the highest bit of the index.
 
 use curlew_crypto::Extension;
-use curlew_crypto::vector::{add_scaled, dot};
+use curlew_crypto::vector::{add_scaled, subtract};
 
-use crate::layout::{CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT};
+/// A table whose second half holds the slopes of the lines through the pairs of entries.
+pub(crate) struct Lines(Vec<Extension>);
 
-/// The number of buckets that differ only in their first two digits.
-pub(crate) const RUN_LENGTH: usize = RADIX * RADIX;
+impl Lines {
+    /// Pairs the entries of `table`, each of which has `width` elements.
+    #[inline]
+    pub fn new(mut table: Vec<Extension>, width: usize) -> Self {
+        let half = table.len().div_ceil(2 * width) * width;
+        table.resize(2 * half, Extension::ZERO);
+        let (offsets, slopes) = table.split_at_mut(half);
+        subtract(slopes, offsets);
+        Self(table)
+    }
 
-/// The factors of the basis.
-pub(crate) struct Basis {
-    /// The basis of each digit.
-    pub digits: [[Extension; RADIX]; CLAIMED_DIGIT_COUNT],
-    /// The basis of the first two digits together.
-    pub run: [Extension; RUN_LENGTH],
+    /// Returns the offsets and the slopes.
+    #[inline]
+    pub fn split(&self) -> (&[Extension], &[Extension]) {
+        self.0.split_at(self.0.len() / 2)
+    }
+
+    /// Removes the lines, and returns the table of their values at `coordinate`.
+    #[inline]
+    pub fn fold(&mut self, coordinate: Extension) -> Vec<Extension> {
+        let mut table = std::mem::take(&mut self.0);
+        let half = table.len() / 2;
+        let (offsets, slopes) = table.split_at_mut(half);
+        add_scaled(offsets, slopes, coordinate);
+        table.truncate(half);
+        table
+    }
 }
 
-impl Basis {
-    pub fn new(point: &[Extension; ROUND_COUNT]) -> Self {
-        let digits = std::array::from_fn(|index| expand_digit(&point.as_chunks().0[index]));
-        Self { run: expand_run(&digits[0], &digits[1]), digits }
+/// Returns the weights that evaluate a table of `length` entries at `point`.
+///
+/// # Panics
+/// If `length` is 0, or exceeds 2 to the power of the number of coordinates.
+pub(crate) fn list_point_weights(length: usize, point: &[Extension]) -> Vec<Extension> {
+    assert!((1..=1 << point.len()).contains(&length), "table has {length} entries");
+    let mut weights = vec![Extension::ZERO; length + 1];
+    weights[0] = Extension::ONE;
+    for (round, &coordinate) in point.iter().enumerate().rev() {
+        let (low, high) = weights.split_at_mut(length.div_ceil(2 << round));
+        let high = &mut high[..low.len()];
+        high.fill(Extension::ZERO);
+        add_scaled(high, low, coordinate);
+        subtract(low, high);
     }
-
-    /// Returns the weights that evaluate a table of `length` entries at the point.
-    pub fn list_weights(&self, length: usize) -> Vec<Extension> {
-        let mut weights = vec![Extension::ZERO; length];
-        for (run, &scalar) in weights.chunks_mut(RUN_LENGTH).zip(&self.digits[2]) {
-            add_scaled(run, &self.run, scalar);
-        }
-        weights
-    }
-}
-
-/// Returns the basis of one digit at its `coordinates`.
-#[inline]
-pub(crate) fn expand_digit(coordinates: &[Extension; DIGIT_BITS]) -> [Extension; RADIX] {
-    let mut weights = [Extension::ZERO; RADIX];
-    [weights[0], weights[1]] = [Extension::ONE - coordinates[0], coordinates[0]];
-    for (bit_index, &coordinate) in coordinates.iter().enumerate().skip(1) {
-        for low in 0..1 << bit_index {
-            let high_weight = weights[low] * coordinate;
-            weights[low + (1 << bit_index)] = high_weight;
-            weights[low] = weights[low] - high_weight;
-        }
-    }
+    weights.truncate(length);
     weights
 }
 
-/// Returns the basis of the first two digits from the basis of each.
-pub(crate) fn expand_run(
-    first: &[Extension; RADIX],
-    second: &[Extension; RADIX],
-) -> [Extension; RUN_LENGTH] {
-    let mut weights = [Extension::ZERO; RUN_LENGTH];
-    for (output, &scalar) in weights.chunks_exact_mut(RADIX).zip(second) {
-        add_scaled(output, first, scalar);
-    }
-    weights
-}
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::vector::dot;
+    use curlew_crypto::{Secret, expand_key};
 
-/// Returns the inner products of the first `RADIX` consecutive runs of `values` with `weights`.
-pub(crate) fn fold_runs(values: &[Extension], weights: &[Extension]) -> [Extension; RADIX] {
-    std::array::from_fn(|run| dot(weights, &values[run * weights.len()..]))
+    use super::*;
+
+    #[test]
+    fn weights_give_the_value_of_the_folded_table_at_every_length() {
+        let mut values = [Extension::ZERO; 70];
+        expand_key(&Secret::from([1; 32]), Extension::as_words_mut(&mut values));
+        let (point, table) = values.split_at(6);
+        for length in 1..=table.len() {
+            let table = &table[..length];
+            let folded =
+                point.iter().fold(table.to_vec(), |table, &at| Lines::new(table, 1).fold(at));
+            assert_eq!(
+                folded,
+                [dot(table, &list_point_weights(length, point))],
+                "{length} entries"
+            );
+        }
+    }
 }

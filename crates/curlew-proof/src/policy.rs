@@ -1,20 +1,30 @@
 //! A policy in the form that the proof uses: each sanctions bucket as a polynomial.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use curlew_crypto::vector::dot_words;
+use arrayvec::ArrayVec;
+use curlew_crypto::vector::{dot_words, run_with_bmi2};
 use curlew_crypto::{Element, Extension, Seat};
-use curlew_rules::{BUCKET_COUNT, Policy, SizeClass};
+use curlew_rules::{
+    BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, Policy, PublicTerms, ScreeningKey, SizeClass,
+    TransactionKind,
+};
 
-use crate::bundle::get_message_length;
+use crate::authenticator::rows::{TagRow, list_tag_rows};
+use crate::bundle::get_share_length;
 use crate::layout::Layout;
+
+/// One word for each screening key.
+pub(crate) type KeyWords = ArrayVec<Element, MAX_SCREENING_KEY_COUNT>;
 
 /// A policy with the polynomial of each bucket, whose roots are the bucket's listed fingerprints.
 pub struct CompiledPolicy {
     policy: Arc<Policy>,
     layouts: [Layout; SizeClass::ALL.len()],
     dealt_lengths: [usize; SizeClass::ALL.len()],
+    /// By size class, for a payment and for a part of a statement.
+    tag_rows: [[OnceLock<Vec<TagRow>>; 2]; SizeClass::ALL.len()],
     /// The coefficients of all polynomials, lowest degree first.
     coefficients: Vec<Element>,
     /// The index in `coefficients` at which each bucket starts, then their total length.
@@ -31,29 +41,18 @@ impl CompiledPolicy {
             let start = coefficients.len();
             coefficients.push(Element::ONE);
             while let Some(key) = keys.next_if(|key| usize::from(key.bucket) == bucket) {
-                let root = Element::new(key.fingerprint);
-                // Multiplies the polynomial by X - root.
-                let mut lower = Element::ZERO;
-                for coefficient in &mut coefficients[start..] {
-                    (lower, *coefficient) = (*coefficient, lower - root * *coefficient);
-                }
-                coefficients.push(lower);
+                coefficients.push(Element::ZERO);
+                multiply_by_root(&mut coefficients[start..], Element::new(key.fingerprint));
             }
             offsets.push(coefficients.len());
         }
         let layouts = SizeClass::ALL.map(|size_class| {
             Layout::new(size_class.key_count(), policy.member_count(), policy.largest_bucket_size())
         });
-        let dealt_lengths = layouts.each_ref().map(|layout| {
-            Seat::ALL
-                .map(|seat| {
-                    get_message_length(1, [(layout, seat)].into_iter())
-                        - get_message_length(0, [].into_iter())
-                })
-                .iter()
-                .sum()
-        });
-        Self { policy, layouts, dealt_lengths, coefficients, offsets }
+        let dealt_lengths = layouts
+            .each_ref()
+            .map(|layout| Seat::ALL.into_iter().map(|seat| get_share_length(layout, seat)).sum());
+        Self { policy, layouts, dealt_lengths, tag_rows: Default::default(), coefficients, offsets }
     }
 
     /// The policy that was compiled.
@@ -70,21 +69,46 @@ impl CompiledPolicy {
         &self.layouts[size_class as usize]
     }
 
-    /// Divides the polynomial of `bucket` by X - `fingerprint`. Adds the quotient to
-    /// `quotient` and returns the remainder.
-    pub(crate) fn divide_bucket(
+    /// Returns the rows of the tags of a transaction with `terms`.
+    pub(crate) fn get_tag_rows(&self, terms: &PublicTerms) -> &[TagRow] {
+        let is_statement = terms.kind != TransactionKind::Payment;
+        self.tag_rows[terms.size_class as usize][usize::from(is_statement)]
+            .get_or_init(|| list_tag_rows(self.get_layout(terms.size_class), terms.kind))
+    }
+
+    /// Divides the polynomial of each key's bucket by X - fingerprint. Writes the sum of the
+    /// quotients to `quotient`, which must be zero, and returns the remainders.
+    pub(crate) fn divide_buckets(
         &self,
-        bucket: usize,
-        fingerprint: Element,
+        keys: &[ScreeningKey],
         quotient: &mut [Element],
-    ) -> Element {
-        let polynomial = self.get_polynomial(bucket);
-        let mut carry = Element::ONE;
-        for degree in (0..polynomial.len() - 1).rev() {
-            quotient[degree] += carry;
-            carry = polynomial[degree] + carry * fingerprint;
-        }
-        carry
+    ) -> KeyWords {
+        let divisions = keys.iter().map(|key| {
+            (self.get_polynomial(key.bucket.into()), Element::new(key.fingerprint), Element::ZERO)
+        });
+        let mut divisions = ArrayVec::<_, MAX_SCREENING_KEY_COUNT>::from_iter(divisions);
+        let length = divisions.iter().map(|division| division.0.len()).max().unwrap_or(0);
+        // One read of each cache line, with no arithmetic between them, makes the misses overlap.
+        let first_words = divisions.iter().flat_map(|division| division.0.iter().step_by(8));
+        std::hint::black_box(first_words.fold(0, |bits, word| bits | word.value()));
+        // The divisions advance together, so that their multiplications overlap.
+        run_with_bmi2(
+            #[inline(always)]
+            || {
+                for degree in (0..length).rev() {
+                    let mut sum = 0;
+                    for (polynomial, fingerprint, carry) in &mut divisions {
+                        let coefficient = polynomial.get(degree).copied().unwrap_or_default();
+                        *carry = carry.multiply_add(*fingerprint, coefficient);
+                        sum += u128::from(carry.value());
+                    }
+                    if degree > 0 {
+                        quotient[degree - 1] = Element::from_wide(sum);
+                    }
+                }
+            },
+        );
+        divisions.iter().map(|&(.., remainder)| remainder).collect()
     }
 
     /// Evaluates every bucket's polynomial at the point whose powers are `powers`.
@@ -95,6 +119,14 @@ impl CompiledPolicy {
     /// Returns the coefficients of the polynomial of `bucket`, lowest degree first.
     pub(crate) fn get_polynomial(&self, bucket: usize) -> &[Element] {
         &self.coefficients[self.offsets[bucket]..self.offsets[bucket + 1]]
+    }
+}
+
+/// Multiplies the polynomial with `coefficients`, of which the last is zero, by X - `root`.
+pub(crate) fn multiply_by_root(coefficients: &mut [Element], root: Element) {
+    let (factor, mut lower) = (-root, Element::ZERO);
+    for coefficient in coefficients {
+        (lower, *coefficient) = (*coefficient, coefficient.multiply_add(factor, lower));
     }
 }
 

@@ -1,17 +1,24 @@
-//! The dealer's messages: the quotients' values, a sumcheck over the rows and the bucket lookups,
-//! then masked claims. The proofs of a bundle take each step together.
+//! The dealer's messages: the quotients' values, a sumcheck over the rows and the bucket table, a sumcheck
+//! over the keys, then masked claims. The proofs of a bundle take each step together.
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{add_scaled, dot, multiply};
+use curlew_crypto::vector::{dot, multiply, run_with_bmi2};
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
 
-use crate::answer::ShortHash;
-use crate::circuit::Circuit;
-use crate::layout::{BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
-use crate::point::{Basis, RUN_LENGTH, expand_digit, expand_run, fold_runs};
-use crate::query::{ProofChallenges, Query};
+use crate::answer::{ShortHash, truncate_digest};
+use crate::challenge::{HINT_LENGTH, Hint};
+use crate::circuit::{Circuit, RowSink};
+use crate::dealing::Alterations;
+use crate::layout::{CLAIM_COUNT, DIGIT_COUNT, ROUND_COUNT, get_digit};
+use crate::point::Lines;
+use crate::policy::KeyWords;
+use crate::query::{DigitValues, Query};
+use crate::term::Term;
 use crate::transcript::{BundleTranscript, Transcript};
+
+/// One value for each screening key.
+type KeyValues = ArrayVec<Extension, MAX_SCREENING_KEY_COUNT>;
 
 /// The proof of one transaction so far.
 pub(crate) struct MessageWriter<'a> {
@@ -19,26 +26,18 @@ pub(crate) struct MessageWriter<'a> {
     pub transcript: Transcript,
     /// The plaintext vector. Each message replaces its mask.
     pub words: &'a mut [Element],
-    /// The values of the first step.
-    pub quotient_values: Vec<Extension>,
     /// Each message less its mask, and at the end the claims.
     pub messages: Vec<Extension>,
 }
 
 impl<'a> MessageWriter<'a> {
-    /// `table` has the value of each bucket.
-    pub fn new(
-        circuit: &'a Circuit<'a>,
-        table: &[Extension],
-        transcript: Transcript,
-        words: &'a mut [Element],
-    ) -> Self {
-        let quotient_values = compute_quotient_values(circuit, table, words);
+    pub fn new(circuit: &'a Circuit<'a>, transcript: Transcript, words: &'a mut [Element]) -> Self {
         let messages = Vec::with_capacity(circuit.layout.masks.len() / 2);
-        Self { circuit, transcript, words, quotient_values, messages }
+        Self { circuit, transcript, words, messages }
     }
 
     /// The masks of the values that have not been sent.
+    #[inline]
     fn get_masks(&mut self) -> &mut [Extension] {
         let masks = Extension::from_words_mut(&mut self.words[self.circuit.layout.masks.clone()]);
         &mut masks[self.messages.len()..]
@@ -53,62 +52,95 @@ impl<'a> MessageWriter<'a> {
         }
         self.transcript.append_step(&self.messages[start..])
     }
+
+    /// Sends `claims`, which already contain their masks.
+    fn send_claims(&mut self, claims: &[Extension]) -> ShortHash {
+        self.messages.extend_from_slice(claims);
+        self.transcript.append_step(claims)
+    }
 }
 
-/// Sends every message and claim of the `writers` of a bundle, and returns its query. `alter_claims`
-/// receives each writer's index and claims before they are sent.
+/// Sends every message and claim of the `writers` of a bundle, and returns its query.
+/// `table` has the value of each bucket.
 pub(crate) fn send_messages(
     table: &[Extension],
     transcript: &mut BundleTranscript,
     writers: &mut [MessageWriter],
-    alter_claims: impl Fn(usize, &mut [Extension]),
+    alterations: &impl Alterations,
 ) -> Query {
+    let step_count = transcript.step_count();
+    let mut query = Query { challenges: Vec::with_capacity(step_count), hint: Hint::default() };
     let lookup_scale = transcript.draw_challenge(writers.iter_mut().map(|writer| {
-        let values = std::mem::take(&mut writer.quotient_values);
+        let mut values = compute_quotient_values(writer.circuit, table, writer.words);
+        alterations.alter_quotient_values(&mut values);
         writer.send_values(&values)
     }));
-    let sumchecks = writers.iter_mut().map(|writer| Sumcheck::new(writer, lookup_scale));
-    let mut bundle = BundleSumcheck {
-        transcript,
-        sumchecks: sumchecks.collect(),
-        point: [Extension::ZERO; ROUND_COUNT],
-    };
-    let first = bundle.run_digit(0, |start| *table[start..].first_chunk().expect("a run"));
-    let second = bundle.run_digit(1, |start| fold_runs(&table[start..], &first));
-    let run = expand_run(&first, &second);
-    // The hint needs the whole table, so all keys of the bundle share this pass over it.
-    let folded_rows: [_; RADIX] =
-        std::array::from_fn(|row| fold_runs(&table[row * RADIX * RUN_LENGTH..], &run));
-    let third = bundle.run_digit(2, |start| folded_rows[start >> ROUND_COUNT]);
-    let hint = fold_runs(folded_rows.as_flattened(), &third);
-    let basis = Basis { digits: [first, second, third], run };
+    query.challenges.push(lookup_scale);
 
-    let BundleSumcheck { transcript, mut sumchecks, point } = bundle;
-    let mask_weight =
-        transcript.draw_challenge(sumchecks.iter_mut().map(|sumcheck| sumcheck.send_line(&basis)));
-    let send_claims = |(index, sumcheck): (usize, Sumcheck)| {
-        sumcheck.send_claims(&basis, mask_weight, |claims| alter_claims(index, claims))
-    };
-    let check_weight =
-        transcript.draw_challenge(sumchecks.into_iter().enumerate().map(send_claims));
-    let challenges = ProofChallenges { lookup_scale, point, mask_weight, check_weight };
-    Query { challenges, basis, hint }
+    let mut sumchecks = Vec::from_iter(writers.iter().map(|it| RowSumcheck::new(it, lookup_scale)));
+    let mut table = table.to_vec();
+    for step in 1..=ROUND_COUNT {
+        if table.len() == HINT_LENGTH {
+            query.hint.copy_from_slice(&table);
+        }
+        let mut lines = Lines::new(table, 1);
+        let hashes = writers.iter_mut().zip(&sumchecks).map(|(writer, sumcheck)| {
+            let mut coefficients = sumcheck.compute_round(&lines);
+            alterations.alter_coefficients(step, &mut coefficients);
+            writer.send_values(&coefficients)
+        });
+        let coordinate = transcript.draw_challenge(hashes);
+        table = lines.fold(coordinate);
+        sumchecks.iter_mut().for_each(|sumcheck| sumcheck.fold_tables(table.len(), coordinate));
+        query.challenges.push(coordinate);
+    }
+
+    let digit_values = query.compute_digit_values();
+    let pairs = sumchecks.into_iter().zip(&mut *writers);
+    let mut slots = Vec::from_iter(pairs.map(|(it, writer)| it.list_slots(&digit_values, writer)));
+    slots.iter_mut().for_each(|factors| alterations.alter_slots(factors));
+    for step in ROUND_COUNT + 1..step_count {
+        let mut rounds = Vec::with_capacity(slots.len());
+        let hashes =
+            writers.iter_mut().zip(&mut slots).enumerate().map(|(index, (writer, slots))| {
+                match slots.len() / DIGIT_COUNT {
+                    0 => truncate_digest(writer.transcript.digest()),
+                    1 => {
+                        let claims = &mut std::mem::take(slots)[1..];
+                        alterations.alter_claims(index, claims);
+                        writer.send_claims(claims)
+                    }
+                    _ => {
+                        let lines = Lines::new(std::mem::take(slots), DIGIT_COUNT);
+                        let mut coefficients = compute_slot_round(&lines);
+                        alterations.alter_coefficients(step, &mut coefficients);
+                        rounds.push((index, lines));
+                        writer.send_values(&coefficients)
+                    }
+                }
+            });
+        let coordinate = transcript.draw_challenge(hashes);
+        rounds.into_iter().for_each(|(index, mut lines)| slots[index] = lines.fold(coordinate));
+        query.challenges.push(coordinate);
+    }
+    query
 }
 
-/// Returns the value at rho of each key's quotient but the last, from the bucket `table`.
+/// Returns the value q of each key's lookup, from the bucket `table`.
 pub(crate) fn compute_quotient_values(
     circuit: &Circuit,
     table: &[Extension],
     words: &[Element],
-) -> Vec<Extension> {
+) -> KeyValues {
     let Circuit { challenges, layout, .. } = circuit;
-    let keys = &layout.get_keys(words)[..layout.key_count - 1];
+    let keys = layout.get_keys(words);
     let divisors = keys.iter().map(|&[_, fingerprint]| challenges.point - fingerprint.into());
-    let mut norms: ArrayVec<_, MAX_SCREENING_KEY_COUNT> =
-        divisors.clone().map(Extension::norm).collect();
+    let mut norms: KeyWords = divisors.clone().map(Extension::norm).collect();
     Element::invert_all(&mut norms);
-    let dividends = (keys.iter().zip(&words[layout.remainders.clone()]))
-        .map(|(&[bucket, _], &remainder)| table[get_bucket_index(bucket)] - remainder.into());
+    let dividends = keys.iter().enumerate().map(|(index, &[bucket, _])| {
+        table[get_bucket_index(bucket)] - words[layout.remainders.start + index].into()
+            + challenges.residue_weight * words[layout.separation.start + index]
+    });
     (dividends.zip(divisors).zip(norms))
         .map(|((dividend, divisor), inverse_norm)| dividend * divisor.conjugate() * inverse_norm)
         .collect()
@@ -118,193 +150,126 @@ fn get_bucket_index(bucket: Element) -> usize {
     bucket.value() as usize % BUCKET_COUNT
 }
 
-/// Returns the coefficients of `scale` times the product of `offsets[k] + X * slopes[k]`.
-fn multiply_lines(
-    scale: Extension,
-    offsets: &[Extension],
-    slopes: &[Extension],
-) -> [Extension; CLAIMED_DIGIT_COUNT + 1] {
-    let mut product = [Extension::ZERO; CLAIMED_DIGIT_COUNT + 1];
-    product[0] = scale;
-    for (degree, (&offset, &slope)) in offsets.iter().zip(slopes).enumerate() {
-        for index in (0..=degree).rev() {
-            let coefficient = product[index];
-            product[index + 1] += coefficient * slope;
-            product[index] = coefficient * offset;
-        }
-    }
-    product
+/// Evaluates the factors of each row on the plaintext vector.
+struct FactorWriter<'a> {
+    words: &'a [Element],
+    factors: [Vec<Extension>; 2],
 }
 
-/// The part of the sum that selects one key's bucket value, within the rounds of one digit.
-///
-/// The digit's table is one-hot, so it stays a single non-zero entry as it is folded.
-struct Lookup {
-    bucket: usize,
-    /// The weight of the lookup's row, times its scale.
-    row_weight: Extension,
-    /// The non-zero entry, times `row_weight` and the tables of the earlier digits.
-    weight: Extension,
-    /// The bucket table along this digit: earlier digits are folded, later ones are the key's.
-    values: [Extension; RADIX],
-}
-
-impl Lookup {
-    /// Returns the values of the tables of the claimed digits at the point of `basis`.
-    fn get_digit_values(&self, basis: &Basis) -> [Extension; CLAIMED_DIGIT_COUNT] {
-        std::array::from_fn(|index| basis.digits[index][get_digit(self.bucket, index)])
-    }
-}
-
-/// The sumchecks of a bundle, and their challenges so far.
-struct BundleSumcheck<'a, 'b> {
-    transcript: &'a mut BundleTranscript,
-    sumchecks: Vec<Sumcheck<'a, 'b>>,
-    point: [Extension; ROUND_COUNT],
-}
-
-impl BundleSumcheck<'_, '_> {
-    /// Runs the rounds of one digit and returns its Lagrange basis. `get_values` maps the first bucket
-    /// that shares a key's later digits to that key's [`Lookup::values`].
-    fn run_digit(
+impl RowSink for FactorWriter<'_> {
+    #[inline(always)]
+    fn push<const L: usize, const R: usize, const O: usize>(
         &mut self,
-        digit_index: usize,
-        get_values: impl Fn(usize) -> [Extension; RADIX],
-    ) -> [Extension; RADIX] {
-        let Self { transcript, sumchecks, point } = self;
-        let rounds = digit_index * DIGIT_BITS..(digit_index + 1) * DIGIT_BITS;
-        for lookup in sumchecks.iter_mut().flat_map(|sumcheck| &mut sumcheck.lookups) {
-            lookup.values = get_values(lookup.bucket >> rounds.end << rounds.end);
-        }
-        for round in rounds {
-            let hashes = sumchecks.iter_mut().map(|sumcheck| sumcheck.send_round(round));
-            point[round] = transcript.draw_challenge(hashes);
-            sumchecks.iter_mut().for_each(|sumcheck| sumcheck.fold_tables(round, point[round]));
-        }
-        expand_digit(&point.as_chunks().0[digit_index])
+        left: [Term; L],
+        right: [Term; R],
+        _: [Term; O],
+    ) {
+        self.factors[0].push(Term::evaluate_sum(left, self.words));
+        self.factors[1].push(Term::evaluate_sum(right, self.words));
     }
 }
 
-/// The tables of one transaction's sum, folded at the challenges so far.
-struct Sumcheck<'a, 'b> {
-    writer: &'a mut MessageWriter<'b>,
-    left: Vec<Extension>,
-    right: Vec<Extension>,
-    /// The slopes of `left` and `right` in the current round.
-    slopes: [Vec<Extension>; 2],
-    lookups: Vec<Lookup>,
+/// The tables of one transaction's first sumcheck, folded at the challenges so far.
+///
+/// A key selects one entry of the bucket table, so its own table stays a single non-zero entry as it is folded.
+struct RowSumcheck {
+    /// The weighted left factors and the right factors.
+    factors: [Lines; 2],
+    buckets: Vec<usize>,
+    /// Per key, the weight of its lookup's row.
+    row_weights: Vec<Extension>,
+    /// Per key, its non-zero entry times that weight.
+    entries: Vec<Extension>,
 }
 
-impl<'a, 'b> Sumcheck<'a, 'b> {
-    fn new(writer: &'a mut MessageWriter<'b>, lookup_scale: Extension) -> Self {
-        let (circuit, words) = (writer.circuit, &*writer.words);
-        let layout = circuit.layout;
-        let row_count = layout.row_count;
-        let [mut left, mut right] = [Element::ZERO, Element::ONE].map(|offset| {
-            let mut factors = Vec::with_capacity(row_count);
-            let bits = words[layout.bits.clone()].iter();
-            factors.extend(bits.map(|&bit| Extension::from(bit - offset)));
-            factors.resize(row_count, Extension::ZERO);
-            factors
+impl RowSumcheck {
+    fn new(writer: &MessageWriter, lookup_scale: Extension) -> Self {
+        let (circuit, layout, words) = (writer.circuit, writer.circuit.layout, &*writer.words);
+        let factors = [(); 2].map(|()| Vec::with_capacity(layout.row_count + 1));
+        let mut sink = FactorWriter { words, factors };
+        circuit.write_rows(&mut sink);
+        let row_weights = circuit.list_row_weights(lookup_scale);
+        multiply(&mut sink.factors[0], &row_weights);
+        let factors = sink.factors.map(|mut factors| {
+            factors.resize(layout.row_count, Extension::ZERO);
+            Lines::new(factors, 1)
         });
-        let scales = circuit.get_lookup_scales(lookup_scale);
-        let weights = scales.iter().zip(circuit.get_row_weights()).map(|(&a, &b)| a * b);
-        let lookups = layout.get_keys(words).iter().zip(weights).map(|(&[bucket, _], weight)| {
-            let (bucket, values) = (get_bucket_index(bucket), [Extension::ZERO; RADIX]);
-            Lookup { bucket, row_weight: weight, weight, values }
-        });
-        let lookups = lookups.collect();
-        let mut slopes = [(); 2].map(|()| Vec::with_capacity(row_count.div_ceil(2)));
-        // The outputs are not needed.
-        slopes[0].resize(row_count - BIT_COUNT, Extension::ZERO);
-        let columns = [&mut left[BIT_COUNT..], &mut right[BIT_COUNT..], &mut slopes[0]];
-        circuit.write_rows(words, &scales, columns);
-        multiply(&mut left, &circuit.challenges.row_weights);
-        Self { writer, left, right, slopes, lookups }
+        let buckets = layout.get_keys(words).iter().map(|key| get_bucket_index(key[0])).collect();
+        let entries = row_weights[..layout.key_count].to_vec();
+        Self { factors, buckets, row_weights: entries.clone(), entries }
     }
 
-    /// After the last round, sends the coefficients of the final product on the line from the
-    /// claimed tables' values along their masks.
-    ///
-    /// The last factor of each term stays shared, because the answer is linear in it.
-    fn send_line(&mut self, basis: &Basis) -> ShortHash {
-        let masks = &self.writer.get_masks()[CLAIMED_DIGIT_COUNT..];
-        let mut line = multiply_lines(self.right[0], &self.left[..1], masks);
-        for (slopes, lookup) in masks[1..].chunks_exact(CLAIMED_DIGIT_COUNT).zip(&self.lookups) {
-            let scale = lookup.row_weight * lookup.values[0];
-            let terms = multiply_lines(scale, &lookup.get_digit_values(basis), slopes);
-            line.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
+    /// Returns the constant and the quadratic coefficient of the round in which the bucket table has `lines`.
+    #[inline]
+    fn compute_round(&self, lines: &Lines) -> [Extension; 2] {
+        let (offsets, slopes) = lines.split();
+        let (mut constants, mut quadratics) = (KeyValues::new(), KeyValues::new());
+        for &bucket in &self.buckets {
+            // A key's table is entry * (1 - X) in the first half, and entry * X in the second.
+            let (index, half) =
+                (bucket & (offsets.len() - 1), usize::from(bucket & offsets.len() != 0));
+            constants.push([offsets[index], Extension::ZERO][half]);
+            quadratics.push([-slopes[index], slopes[index]][half]);
         }
-        self.writer.send_values(&line[1..])
+        let [left, right] = self.factors.each_ref().map(Lines::split);
+        [
+            dot(left.0, right.0) + dot(&self.entries, &constants),
+            dot(left.1, right.1) + dot(&self.entries, &quadratics),
+        ]
     }
 
-    /// Sends the point of that line at `mask_weight`, after `alter_claims` has received it.
-    fn send_claims(
-        self,
-        basis: &Basis,
-        mask_weight: Extension,
-        alter_claims: impl FnOnce(&mut [Extension]),
-    ) -> ShortHash {
-        let (start, writer) = (self.writer.messages.len(), self.writer);
-        let digit_values = self.lookups.iter().flat_map(|lookup| lookup.get_digit_values(basis));
-        for value in [self.left[0]].into_iter().chain(digit_values) {
-            let claim = value + mask_weight * writer.get_masks()[0];
-            writer.messages.push(claim);
+    /// Folds the tables at the `coordinate` at which the bucket table has been folded to `table_length` entries.
+    #[inline]
+    fn fold_tables(&mut self, table_length: usize, coordinate: Extension) {
+        for lines in &mut self.factors {
+            *lines = Lines::new(lines.fold(coordinate), 1);
         }
-        alter_claims(&mut writer.messages[start..]);
-        writer.transcript.append_step(&writer.messages[start..])
+        let values = [Extension::ONE - coordinate, coordinate];
+        let halves = self.buckets.iter().map(|&bucket| usize::from(bucket & table_length != 0));
+        multiply(&mut self.entries, &KeyValues::from_iter(halves.map(|half| values[half])));
     }
 
-    /// Sends the constant and quadratic coefficients of one round.
-    fn send_round(&mut self, round: usize) -> ShortHash {
-        let Self { left, right, slopes: [left_slopes, right_slopes], lookups, .. } = self;
-        split_into_lines(left, left_slopes);
-        split_into_lines(right, right_slopes);
-        let mut constant = dot(left, right);
-        let mut quadratic = dot(left_slopes, right_slopes);
-        let remaining_length = RADIX >> (round % DIGIT_BITS);
-        for lookup in lookups.iter() {
-            let index = (lookup.bucket >> round) % remaining_length;
-            let (offset, slope) = get_line(&lookup.values[index & !1..]);
-            // The one-hot table is weight * X for an odd index and weight * (1 - X) for an even one.
-            if index % 2 == 1 {
-                quadratic += lookup.weight * slope;
-            } else {
-                constant += lookup.weight * offset;
-                quadratic += -lookup.weight * slope;
-            }
+    /// After the last round, returns the [`DIGIT_COUNT`] factors of each slot of the second sumcheck. The
+    /// first factor stays shared, because the answer is linear in it.
+    fn list_slots(self, digit_values: &DigitValues, writer: &mut MessageWriter) -> Vec<Extension> {
+        let mut slots = Vec::with_capacity(self.buckets.len() + 3);
+        for (&bucket, &row_weight) in self.buckets.iter().zip(&self.row_weights) {
+            let mut factors: [_; DIGIT_COUNT] =
+                std::array::from_fn(|index| digit_values[index][get_digit(bucket, index)]);
+            factors[0] *= row_weight;
+            slots.push(factors);
         }
-        self.writer.send_values(&[constant, quadratic])
-    }
-
-    /// Folds the tables at the challenge `coordinate` that followed [`Self::send_round`].
-    fn fold_tables(&mut self, round: usize, coordinate: Extension) {
-        let Self { left, right, slopes: [left_slopes, right_slopes], lookups, .. } = self;
-        let remaining_length = RADIX >> (round % DIGIT_BITS);
-        add_scaled(left, left_slopes, coordinate);
-        add_scaled(right, right_slopes, coordinate);
-        for lookup in lookups {
-            let is_odd = (lookup.bucket >> round) % 2 == 1;
-            lookup.weight *= if is_odd { coordinate } else { Extension::ONE - coordinate };
-            for index in 0..remaining_length / 2 {
-                let (offset, slope) = get_line(&lookup.values[2 * index..]);
-                lookup.values[index] = offset + slope * coordinate;
-            }
-        }
+        let [left, right] = self.factors.map(|lines| lines.split().0[0]);
+        let [mut rows, mut masks] = [Extension::ONE, Extension::ZERO].map(|it| [it; DIGIT_COUNT]);
+        [rows[0], rows[1]] = [right, left];
+        masks[1..].copy_from_slice(writer.get_masks().last_chunk::<CLAIM_COUNT>().expect("masks"));
+        slots.extend([rows, masks]);
+        slots.into_flattened()
     }
 }
 
-/// Returns the offset and slope of the line through the first two `values`, padded with zero.
-#[inline]
-fn get_line(values: &[Extension]) -> (Extension, Extension) {
-    (values[0], values.get(1).copied().unwrap_or_default() - values[0])
-}
-
-/// Replaces each pair of `values` with the offset of its line, and writes the lines' `slopes`.
-fn split_into_lines(values: &mut Vec<Extension>, slopes: &mut Vec<Extension>) {
-    slopes.resize(values.len().div_ceil(2), Extension::ZERO);
-    for (index, slope) in slopes.iter_mut().enumerate() {
-        (values[index], *slope) = get_line(&values[2 * index..]);
-    }
-    values.truncate(slopes.len());
+/// Returns the coefficients, without the linear one, of the sum over the slots of the product of their `lines`.
+fn compute_slot_round(lines: &Lines) -> [Extension; DIGIT_COUNT] {
+    let (offsets, slopes) = lines.split();
+    let mut sums = [Extension::ZERO; DIGIT_COUNT + 1];
+    run_with_bmi2(
+        #[inline(always)]
+        || {
+            let slots = offsets.as_chunks::<DIGIT_COUNT>().0.iter();
+            for (offsets, slopes) in slots.zip(slopes.as_chunks::<DIGIT_COUNT>().0) {
+                let mut product = [Extension::ZERO; DIGIT_COUNT + 1];
+                [product[0], product[1]] = [offsets[0], slopes[0]];
+                for degree in 1..DIGIT_COUNT {
+                    for index in (0..=degree).rev() {
+                        let coefficient = product[index];
+                        product[index + 1] =
+                            coefficient.multiply_add(slopes[degree], product[index + 1]);
+                        product[index] = coefficient * offsets[degree];
+                    }
+                }
+                sums.iter_mut().zip(product).for_each(|(sum, term)| *sum += term);
+            }
+        },
+    );
+    std::array::from_fn(|index| sums[index + usize::from(index > 0)])
 }

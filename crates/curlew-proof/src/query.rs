@@ -3,35 +3,49 @@
 //! Published values are added to the shares along the cubic that is 1 at the secret and 0 at the
 //! seats 1 to 3. Those seats therefore need only a [`ProofSummary`], and none of the messages.
 
-use curlew_crypto::vector::{dot, dot_short, dot_words, multiply};
+use curlew_crypto::vector::{add_scaled, dot, dot_words, multiply};
 use curlew_crypto::{Digest, Element, Extension};
 
-use crate::circuit::{Circuit, KeyValues};
+use crate::challenge::Hint;
+use crate::circuit::{Circuit, RowSink};
 use crate::layout::{
-    BIT_COUNT, CLAIMED_DIGIT_COUNT, ONE_HOT_LENGTH, OneHot, RADIX, ROUND_COUNT, get_claim_count,
+    CLAIM_COUNT, DIGIT_BITS, DIGIT_COUNT, Layout, ONE_HOT_LENGTH, RADIX, ROUND_COUNT,
+    get_message_count, get_slot_round_count,
 };
-use crate::point::Basis;
-
-/// The challenges that the proofs of one bundle share.
-#[derive(Clone, Copy)]
-pub(crate) struct ProofChallenges {
-    /// lambda: its powers scale the lookups.
-    pub lookup_scale: Extension,
-    /// r: one per sumcheck round.
-    pub point: [Extension; ROUND_COUNT],
-    /// tau: the weight of the masks in the claims.
-    pub mask_weight: Extension,
-    /// nu: its powers combine the checks.
-    pub check_weight: Extension,
-}
+use crate::point::list_point_weights;
+use crate::term::{AffineFunction, Term};
 
 /// The public values that determine the weights of a bundle's answers.
 pub(crate) struct Query {
-    pub challenges: ProofChallenges,
-    /// The basis at the point of `challenges`.
-    pub basis: Basis,
-    /// Each row of the bucket table at that point.
-    pub hint: [Extension; RADIX],
+    /// One for each step: lambda, the coordinates of the first sumcheck's point, those of the second's, and nu.
+    pub challenges: Vec<Extension>,
+    pub hint: Hint,
+}
+
+/// By digit and its value, the factor that it adds to its key's term after the first sumcheck. That of the
+/// lowest digit is an entry of the folded bucket table.
+pub(crate) type DigitValues = [[Extension; RADIX]; DIGIT_COUNT];
+
+impl Query {
+    /// The point of the first sumcheck.
+    pub fn get_point(&self) -> &[Extension; ROUND_COUNT] {
+        self.challenges[1..].first_chunk().expect("a challenge for each round")
+    }
+
+    pub fn compute_digit_values(&self) -> DigitValues {
+        let point = self.get_point();
+        let mut values = DigitValues::default();
+        for (entry, value) in values[0].iter_mut().enumerate() {
+            let (low, high) = (self.hint[entry], self.hint[RADIX + entry]);
+            *value = low + (high - low) * point[ROUND_COUNT - 1];
+        }
+        for (values, &[high, low]) in values.iter_mut().rev().zip(point.as_chunks::<DIGIT_BITS>().0)
+        {
+            let both = high * low;
+            *values = [Extension::ONE - high - low + both, low - both, high - both, both];
+        }
+        values
+    }
 }
 
 /// What the answers of the seats 1 to 3 take from one proof.
@@ -39,161 +53,181 @@ pub(crate) struct Query {
 pub(crate) struct ProofSummary {
     /// The hash of the messages and the claims.
     pub digest: Digest,
-    /// The claim for the left factors, then per key the product of the claims for its digits.
-    pub multipliers: Vec<Extension>,
+    /// The product of the claims.
+    pub multiplier: Extension,
 }
 
 impl ProofSummary {
     pub fn new(digest: Digest, claims: &[Extension]) -> Self {
-        let digit_claims = claims[1..].as_chunks::<CLAIMED_DIGIT_COUNT>().0.iter();
-        let products = digit_claims.map(|&[first, second, third]| first * second * third);
-        Self { digest, multipliers: [claims[0]].into_iter().chain(products).collect() }
+        Self { digest, multiplier: claims.iter().copied().product() }
     }
 }
-
-/// The long affine functions of a share: its consistency value, the terms of its answer that have no
-/// multiplier and no limit, and the term of the first multiplier.
-pub(crate) type ShareValues = [Extension; 3];
 
 /// The weights of the answers of a bundle's transactions whose circuits are of one class.
 ///
 /// On the plaintext vector, the answer is the outcome plus a random combination of errors that are
-/// all zero for an honest dealer: each claim's, and that of the sumcheck's final equation.
-pub(crate) struct AnswerWeights<'a> {
-    circuit: &'a Circuit<'a>,
-    lookup_scales: KeyValues,
-    /// By row, the weights of the left factors and those of the right factors.
-    factor_weights: [Vec<Extension>; 2],
-    /// The weighted sum of the constants in the right factors of the bit rows.
-    right_constant: Extension,
-    /// The weights of the sums of the left factors, of the right factors and of the outputs.
-    column_weights: [Extension; 3],
+/// all zero for an honest dealer: each claim's, and that of the second sumcheck's final equation.
+pub(crate) struct AnswerWeights {
+    /// The terms without a claim or a limit.
+    plain: AffineFunction,
+    /// The term of the product of the claims.
+    multiplied: AffineFunction,
     limit_weight: Extension,
-    /// Scratch space for the 3 columns of the rows.
-    rows: Vec<Extension>,
-    /// The weight of each word of the one-hot vectors. That of a key's last digit is zero.
-    one_hot_weights: Vec<Extension>,
-    one_hot_constant: Extension,
-    /// Per key, the term of its multiplier: a constant, then the weights of its last digit.
-    last_digit_weights: Vec<[Extension; RADIX]>,
     /// nu^2, nu^3 and so on, indexed by claim.
-    claim_weights: Vec<Extension>,
-    mask_weights: Vec<Extension>,
+    claim_weights: [Extension; CLAIM_COUNT],
 }
 
-impl<'a> AnswerWeights<'a> {
-    pub fn new(circuit: &'a Circuit<'a>, Query { challenges, basis, hint }: &Query) -> Self {
+impl AnswerWeights {
+    pub fn new(circuit: &Circuit, query: &Query) -> Self {
         let (layout, key_count) = (circuit.layout, circuit.layout.key_count);
-        let ProofChallenges { lookup_scale, point, mask_weight, check_weight } = *challenges;
+        let check_weight = *query.challenges.last().expect("a challenge for each step");
+        let coordinates = &query.challenges[1..][..ROUND_COUNT + get_slot_round_count(key_count)];
+        let mut powers = check_weight.powers().skip(2);
+        let mut weights = Self {
+            plain: AffineFunction::new(layout.word_count()),
+            multiplied: AffineFunction::new(layout.masks.start),
+            limit_weight: Extension::ZERO,
+            claim_weights: std::array::from_fn(|_| powers.next().expect("powers do not end")),
+        };
+        weights.plain.add_term(Term::Pair(layout.outcome.start), Extension::ONE);
+        let sum_weight = weights.add_rounds(layout, coordinates, check_weight);
 
-        let right_weights = basis.list_weights(layout.row_count);
-        let mut left_weights = right_weights.clone();
-        multiply(&mut left_weights, &circuit.challenges.row_weights);
-
-        // The values of the quotients are read by the rows.
-        let mut mask_weights = Vec::with_capacity(layout.masks.len() / 2);
-        mask_weights.resize(key_count - 1 + 2 * ROUND_COUNT, Extension::ZERO);
-        // A round with coefficients c0 and c2 maps the sum K to r * K + (1 - 2r) * c0 + (r^2 - r) * c2.
-        let mut sum_weight = check_weight;
-        for (weights, &coordinate) in mask_weights.rchunks_exact_mut(2).zip(point.iter().rev()) {
-            let next_sum_weight = sum_weight * coordinate;
-            weights[0] = sum_weight - next_sum_weight - next_sum_weight;
-            weights[1] = next_sum_weight * coordinate - next_sum_weight;
-            sum_weight = next_sum_weight;
-        }
-        mask_weights.extend(scale_powers(check_weight, mask_weight).take(CLAIMED_DIGIT_COUNT));
-        let claim_weights: Vec<_> =
-            scale_powers(check_weight, check_weight).take(get_claim_count(key_count)).collect();
-        mask_weights.extend(claim_weights.iter().map(|&weight| weight * mask_weight));
-
-        let mut one_hot_weights = Vec::with_capacity(layout.one_hots.len());
-        let mut one_hot_constant = Extension::ZERO;
-        for scales in claim_weights[1..].chunks_exact(CLAIMED_DIGIT_COUNT) {
-            for (digit, &scale) in basis.digits.iter().zip(scales) {
-                let [constant, weights @ ..] = get_one_hot_weights(digit, scale);
-                one_hot_constant += constant;
-                one_hot_weights.extend(weights);
+        let slot_weights = list_point_weights(key_count + 2, &coordinates[ROUND_COUNT..]);
+        let (key_slots, &[row_slot, mask_slot]) = slot_weights.split_last_chunk().expect("2 slots");
+        let claim_masks = layout.masks.start + 2 * get_message_count(key_count);
+        for (index, &claim_weight) in weights.claim_weights.iter().enumerate() {
+            weights.plain.add_term(Term::Pair(claim_masks + 2 * index), claim_weight * mask_slot);
+            // The other factors of the rows' slot are 1.
+            if index > 0 {
+                weights.plain.constant += claim_weight * row_slot;
             }
-            one_hot_weights.extend([Extension::ZERO; ONE_HOT_LENGTH]);
         }
-        let lookup_scales = circuit.get_lookup_scales(lookup_scale);
-        let last_digit_weights = (lookup_scales.iter().zip(circuit.get_row_weights()))
-            .map(|(&scale, &weight)| get_one_hot_weights(hint, -check_weight * scale * weight))
-            .collect();
-        Self {
-            circuit,
-            lookup_scales,
-            right_constant: -right_weights[..BIT_COUNT].iter().copied().sum::<Extension>(),
-            factor_weights: [left_weights, right_weights],
-            column_weights: [claim_weights[0], -check_weight, sum_weight],
-            limit_weight: sum_weight * circuit.get_row_weights()[circuit.get_limit_row()],
-            rows: vec![Extension::ZERO; 3 * (layout.row_count - BIT_COUNT)],
-            one_hot_weights,
-            one_hot_constant,
-            last_digit_weights,
-            claim_weights,
-            mask_weights,
+        let row_weights = circuit.list_row_weights(query.challenges[0]);
+        weights.add_key_slots(layout, query, key_slots, &row_weights, check_weight);
+
+        let point_weights = list_point_weights(layout.row_count, query.get_point());
+        let mut left_weights = scale_all(&point_weights, weights.claim_weights[0] * row_slot);
+        multiply(&mut left_weights, &row_weights);
+        let right_weights = scale_all(&point_weights, -check_weight * row_slot);
+        let output_weights = scale_all(&row_weights, sum_weight);
+        weights.limit_weight = output_weights[circuit.get_limit_row()];
+        let columns = [left_weights, right_weights, output_weights];
+        circuit.write_rows(&mut RowTransposer { weights: &mut weights, columns, row_index: 0 });
+        weights
+    }
+
+    /// Adds the messages of the rounds at `coordinates`, given the weight of the sum after the last round.
+    /// Returns the weight of the sum before the first.
+    fn add_rounds(
+        &mut self,
+        layout: &Layout,
+        coordinates: &[Extension],
+        mut sum_weight: Extension,
+    ) -> Extension {
+        let mut end = layout.masks.start + 2 * get_message_count(layout.key_count);
+        // A round with the coefficients c maps the sum K to r * K + (1 - 2r) * c[0] + the sum of (r^j - r) * c[j].
+        for (round, &coordinate) in coordinates.iter().enumerate().rev() {
+            let degree = if round < ROUND_COUNT { 2 } else { DIGIT_COUNT };
+            let (start, linear_weight) = (end - 2 * degree, sum_weight * coordinate);
+            self.plain.add_term(Term::Pair(start), sum_weight - linear_weight - linear_weight);
+            let mut power = linear_weight;
+            for index in (start..end).step_by(2).skip(1) {
+                power *= coordinate;
+                self.plain.add_term(Term::Pair(index), power - linear_weight);
+            }
+            (end, sum_weight) = (start, linear_weight);
+        }
+        sum_weight
+    }
+
+    /// Adds the factors of the keys' slots, which have the weights `key_slots`.
+    fn add_key_slots(
+        &mut self,
+        layout: &Layout,
+        query: &Query,
+        key_slots: &[Extension],
+        row_weights: &[Extension],
+        check_weight: Extension,
+    ) {
+        // Entry 0 of a one-hot vector is 1 less the other entries, so its value is a constant.
+        let mut constants = [Extension::ZERO; DIGIT_COUNT];
+        let mut entry_weights = [[Extension::ZERO; ONE_HOT_LENGTH]; DIGIT_COUNT];
+        for (digit, [first, others @ ..]) in query.compute_digit_values().into_iter().enumerate() {
+            let scale =
+                digit.checked_sub(1).map_or(-check_weight, |claim| self.claim_weights[claim]);
+            constants[digit] = scale * first;
+            entry_weights[digit] = others.map(|value| scale * (value - first));
+        }
+        let (lowest, claimed) = entry_weights.as_flattened().split_at(ONE_HOT_LENGTH);
+        let claimed_constant = constants[1..].iter().copied().sum();
+        for (key_index, (&slot_weight, &row_weight)) in
+            key_slots.iter().zip(row_weights).enumerate()
+        {
+            let one_hot = layout.get_one_hot(key_index, 0);
+            self.plain.add_term(Term::Weighted(one_hot.end, claimed), slot_weight);
+            self.plain.add_term(Term::Constant(claimed_constant), slot_weight);
+            let scale = slot_weight * row_weight;
+            self.multiplied.add_term(Term::Weighted(one_hot.start, lowest), scale);
+            self.multiplied.add_term(Term::Constant(constants[0]), scale);
         }
     }
 
-    /// Returns the weighted sum of `claims`. An answer is [`Self::combine_values`] less its share of it.
+    /// Returns the weighted sum of `claims`. An answer is [`Self::combine_words`] less its share of it.
     pub fn combine_claims(&self, claims: &[Extension]) -> Extension {
         dot(claims, &self.claim_weights)
     }
 
     /// Applies the weights to `words`, in which the messages have replaced their masks.
-    pub fn compute_values(&mut self, words: &[Element]) -> ShareValues {
-        let (circuit, layout) = (self.circuit, self.circuit.layout);
-        let (left, others) = self.rows.split_at_mut(layout.row_count - BIT_COUNT);
-        let (right, output) = others.split_at_mut(left.len());
-        circuit.write_rows(words, &self.lookup_scales, [left, right, output]);
-        let evaluate_factors = |factors: &[Extension], weights: &[Extension]| {
-            dot_words(&words[layout.bits.clone()], weights) + dot(factors, &weights[BIT_COUNT..])
-        };
-        let [left_weight, right_weight, output_weight] = self.column_weights;
-        let plain_terms = Extension::from_words(&words[layout.outcome.clone()])[0]
-            + left_weight * evaluate_factors(left, &self.factor_weights[0])
-            + output_weight * dot(output, circuit.get_row_weights())
-            + self.one_hot_constant
-            + dot_words(&words[layout.one_hots.clone()], &self.one_hot_weights)
-            + dot(Extension::from_words(&words[layout.masks.clone()]), &self.mask_weights);
-        let right_value = evaluate_factors(right, &self.factor_weights[1]) + self.right_constant;
-        [compute_consistency_value(circuit, words), plain_terms, right_weight * right_value]
-    }
-
-    /// Adds up the terms of the answer of a share with these values, `limit_product` and `last_digits`.
-    pub fn combine_values<'b>(
+    pub fn combine_words(
         &self,
-        limit_product: Extension,
-        last_digits: impl Iterator<Item = &'b OneHot>,
-        &[_, plain_terms, first_term]: &ShareValues,
-        ProofSummary { multipliers, .. }: &ProofSummary,
+        circuit: &Circuit,
+        words: &[Element],
+        summary: &ProofSummary,
     ) -> Extension {
-        let mut sum = plain_terms + self.limit_weight * limit_product + multipliers[0] * first_term;
-        let keys = last_digits.zip(&self.last_digit_weights).zip(&multipliers[1..]);
-        for ((one_hot, [constant, weights @ ..]), &multiplier) in keys {
-            sum += multiplier * (*constant + dot_short(one_hot, weights));
-        }
-        sum
+        let Self { plain, multiplied, limit_weight, .. } = self;
+        let [first, second] = (circuit.get_right_ranges())
+            .map(|range| dot_words(&words[range.clone()], &multiplied.weights[range]));
+        dot_words(words, &plain.weights)
+            + plain.constant
+            + *limit_weight * circuit.compute_limit_product(words)
+            + summary.multiplier * (first + second + multiplied.constant)
     }
 }
 
-/// Returns the constant and the weights of the affine function that maps the one-hot vector of digit k
-/// to `scale * values[k]`. Entry 0 of such a vector is 1 less the other entries.
-fn get_one_hot_weights(values: &[Extension; RADIX], scale: Extension) -> [Extension; RADIX] {
-    let mut weights = *values;
-    weights[1..].iter_mut().for_each(|weight| *weight = *weight - values[0]);
-    multiply(&mut weights, &[scale; RADIX]);
-    weights
+/// Adds the terms of each row to the weights of an answer.
+struct RowTransposer<'a> {
+    weights: &'a mut AnswerWeights,
+    /// By row, the weights of the left factors, of the right factors and of the outputs.
+    columns: [Vec<Extension>; 3],
+    row_index: usize,
 }
 
-/// Returns `scale * base`, `scale * base^2` and so on.
-fn scale_powers(scale: Extension, base: Extension) -> impl Iterator<Item = Extension> {
-    let mut power = scale;
-    std::iter::repeat_with(move || {
-        power *= base;
-        power
-    })
+impl RowSink for RowTransposer<'_> {
+    #[inline(always)]
+    fn push<const L: usize, const R: usize, const O: usize>(
+        &mut self,
+        left: [Term; L],
+        right: [Term; R],
+        output: [Term; O],
+    ) {
+        let (AnswerWeights { plain, multiplied, .. }, index) = (&mut *self.weights, self.row_index);
+        for term in left {
+            plain.add_term(term, self.columns[0][index]);
+        }
+        for term in right {
+            multiplied.add_term(term, self.columns[1][index]);
+        }
+        for term in output {
+            plain.add_term(term, self.columns[2][index]);
+        }
+        self.row_index += 1;
+    }
+}
+
+fn scale_all(values: &[Extension], scale: Extension) -> Vec<Extension> {
+    let mut products = vec![Extension::ZERO; values.len()];
+    add_scaled(&mut products, values, scale);
+    products
 }
 
 /// V: a blinded random combination of all `words`. Shares that are not on one cubic have values

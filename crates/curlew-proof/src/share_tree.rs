@@ -1,18 +1,52 @@
 //! The hashes from the 7 shares to the commitment.
 
 use curlew_crypto::merkle::hash_children;
-use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, HashDomain, Seat};
+use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, HashDomain, Seat, Secret, StripeHashes};
 use curlew_rules::{MemberId, Payment, PublicTerms};
 
 use crate::codec::{DecodeError, read_array};
 use crate::opening::SeatOpening;
 
+type ShareStripes = StripeHashes<512>;
+
+/// The input of a share's hashes.
+pub(crate) struct ShareSections<'a> {
+    pub key: &'a Secret,
+    pub witness_key: Secret,
+    /// The explicit bytes of the witness section and of the hidden section.
+    pub sections: [&'a [u8]; 2],
+}
+
+/// Returns the opening and the hash of each of `shares`. Together they fill the lanes of the stripes' hash.
+pub(crate) fn hash_shares(
+    shares: Vec<ShareSections>,
+) -> impl Iterator<Item = (SeatOpening, Digest)> {
+    static DOMAIN: HashDomain = HashDomain::new("proof/hidden/4");
+    let sections = shares.iter().flat_map(|share| [share.sections[1], share.sections[0]]);
+    let mut stripes = ShareStripes::new(&Vec::from_iter(sections));
+    shares.into_iter().map(
+        move |ShareSections { key, witness_key, sections: [witness, hidden] }| {
+            // The opening reveals the digest, so the key is its salt.
+            let hasher = DOMAIN.create_hasher().absorb_parts([key.expose()]);
+            let hidden_digest = stripes.absorb_section(hasher, hidden).digest();
+            let opening = SeatOpening { witness_key, hidden_digest };
+            let share_hash = stripes.absorb_section(start_share_hash(&opening), witness).digest();
+            (opening, share_hash)
+        },
+    )
+}
+
+/// Returns the hash of the share with `opening` and the explicit `witness_bytes`.
+pub(crate) fn hash_share(opening: &SeatOpening, witness_bytes: &[u8]) -> Digest {
+    let mut stripes = ShareStripes::new(&[witness_bytes]);
+    stripes.absorb_section(start_share_hash(opening), witness_bytes).digest()
+}
+
 /// The seat's opening is a salt: without it, 3 holders could confirm a guessed payment against a
 /// fourth hash. The commitment binds the policy, the size class and the seat, and so the length.
-pub(crate) fn hash_share(opening: &SeatOpening, explicit_bytes: &[u8]) -> Digest {
-    static DOMAIN: HashDomain = HashDomain::new("proof/share");
-    let salt = [&opening.witness_key.expose()[..], &opening.hidden_digest.0];
-    DOMAIN.create_hasher().absorb_parts(salt).absorb_stripes(explicit_bytes).digest()
+fn start_share_hash(opening: &SeatOpening) -> BlockHasher {
+    static DOMAIN: HashDomain = HashDomain::new("proof/share/4");
+    DOMAIN.create_hasher().absorb_parts([opening.witness_key.expose(), &opening.hidden_digest.0])
 }
 
 /// Hashes what no share has: the id of `payment`, and the field of each party. The salt is the witness keys of

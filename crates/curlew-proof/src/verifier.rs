@@ -1,34 +1,37 @@
 //! A holder's verification of its shares of one bundle.
 
-use std::ops::Range;
-
 use curlew_crypto::sharing::get_secret_weight;
 use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
-use crate::answer::{Answer, AnswerCheck, ShortHash};
-use crate::bundle::{CircuitId, CircuitSet, get_message_length};
-use crate::challenge::RowChallenges;
+use crate::answer::{Answer, AnswerCheck};
+use crate::bundle::{CircuitId, CircuitSet, get_message_length, get_proof_length};
+use crate::challenge::{Hint, RowChallenges};
 use crate::circuit::Circuit;
 use crate::codec::{
     DecodeError, read_array, read_extension_list, read_extensions, read_slice, read_words,
 };
-use crate::hidden::{SeatRandomness, hash_hidden_share};
-use crate::layout::{Layout, OneHot, RADIX, get_message_count, is_seeded};
-use crate::opening::SeatOpening;
-use crate::point::Basis;
-use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
-use crate::share_tree::{compute_commitment, hash_share, read_root};
-use crate::transcript::{BundleTranscript, LeafHasher, LeafPrefix, StepHashes, Transcript};
-use crate::value_check::ValueCheck;
+use crate::hidden::SeatRandomness;
+use crate::layout::{Layout, get_message_count, is_seeded};
+use crate::query::{AnswerWeights, ProofSummary, Query, compute_consistency_value};
+use crate::share_tree::{
+    ShareSections, compute_commitment, get_path_length, hash_shares, read_root,
+};
+use crate::step_tree::{HolderIds, StepTree};
+use crate::transcript::{
+    BundleTranscript, LeafHasher, LeafPrefix, MAX_STEP_COUNT, MIN_STEP_COUNT, StepHashes,
+    Transcript, get_step_count,
+};
 use crate::{BUNDLE_SIZE, HolderChallenge, Holding, RetainedShare};
 
 /// What the ledger says about a bundle, and the holder's seats in it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
-    /// The positions of all the bundle's transactions.
-    pub positions: Range<u64>,
+    /// The position of the bundle's first transaction.
+    pub first_position: u64,
+    /// The holders of each of the bundle's transactions.
+    pub committees: Vec<HolderIds>,
     /// The sending member.
     pub member: MemberId,
     /// The seats, by ascending position.
@@ -88,13 +91,21 @@ pub enum ShareError {
         /// The length received.
         actual: usize,
     },
+    /// The bundle has fewer steps than the proof of one of the shares, or more than any proof.
+    #[error("step count is {actual}, expected {minimum} to {MAX_STEP_COUNT}")]
+    WrongStepCount {
+        /// The largest step count of the shares' proofs.
+        minimum: usize,
+        /// The step count in the message.
+        actual: usize,
+    },
     /// A field of the share is invalid.
     #[error(transparent)]
     Decode(#[from] DecodeError),
     /// The hint does not follow from the block's bucket table and the bundle's challenges.
     #[error("lookup hint does not match the bucket table at the bundle's final point")]
     WrongHint,
-    /// A share does not have the values that the dealer sent or published for its seat.
+    /// A share does not have the values that the dealer published for its seat.
     #[error("a share does not match the values of its proof")]
     Inconsistent,
 }
@@ -104,63 +115,60 @@ pub enum ShareError {
 pub fn verify_bundle(
     challenge: &HolderChallenge,
     statement: &Statement,
-    mut bytes: &[u8],
+    bytes: &[u8],
 ) -> Result<Vec<VerifiedShare>, ShareError> {
-    let Statement { positions, member, seats } = statement;
+    let &Statement { first_position, ref committees, member, ref seats } = statement;
     let (set, circuit_ids) = find_circuits(&challenge.rows, statement)?;
     let layouts = circuit_ids.iter().map(|&id| set.get_circuit(id).layout);
-    let size = positions.clone().count();
-    let expected = get_message_length(size, layouts.zip(seats.iter().map(|held| held.seat)));
+    let get_index = |held: &HeldSeat| (held.position - first_position) as usize;
+    let step_tree = StepTree::new(committees);
+    let selection = step_tree.select_nodes(seats.iter().map(|held| (get_index(held), held.seat)));
+    let step_count = usize::from(bytes.first().copied().unwrap_or_default());
+    let shapes = layouts.clone().zip(seats.iter().map(|held| held.seat));
+    let expected = get_message_length(selection.received.len(), step_count, shapes);
     if bytes.len() != expected {
         return Err(ShareError::WrongLength { expected, actual: bytes.len() });
     }
-    let input = &mut bytes;
+    let minimum = layouts.map(|it| get_step_count(it.key_count)).max().unwrap_or(MIN_STEP_COUNT);
+    if !(minimum..=MAX_STEP_COUNT).contains(&step_count) {
+        return Err(ShareError::WrongStepCount { minimum, actual: step_count });
+    }
+    let input = &mut &bytes[1..];
 
-    let mut hint = [Extension::ZERO; RADIX];
+    let mut hint = Hint::default();
     read_extensions(input, &mut hint)?;
-    let mut checks = Vec::from_iter(set.list_classes().enumerate().map(|(index, circuit)| {
-        let share_count = circuit_ids.iter().filter(|id| id.class_index == index).count();
-        ValueCheck::new(challenge, circuit.layout, share_count)
-    }));
-    let mut step_hashes = vec![StepHashes::default(); size];
+    let mut transcript =
+        BundleTranscript::new(&challenge.rows, &step_tree, first_position, step_count);
+    for node in selection.received {
+        let hashes = transcript.nodes[node][..step_count].as_flattened_mut();
+        hashes.copy_from_slice(read_slice(input, hashes.len())?);
+    }
     let mut shares = Vec::with_capacity(seats.len());
-    let mut unread = seats.iter().zip(&circuit_ids).peekable();
-    for (position, step_hashes) in positions.clone().zip(&mut step_hashes) {
-        let next = unread.next_if(|(held, _)| held.position == position);
-        if next.is_none_or(|(held, _)| is_seeded(held.seat)) {
-            step_hashes
-                .as_flattened_mut()
-                .copy_from_slice(read_slice(input, size_of::<StepHashes>())?);
-        }
-        if let Some((held, &id)) = next {
-            shares.push(checks[id.class_index].add_share(|words, values| {
-                ReadShare::read(
-                    input,
-                    set.get_circuit(id),
-                    *member,
-                    held,
-                    [words, values],
-                    step_hashes,
-                )
-            })?);
-        }
+    for (&held, &id) in seats.iter().zip(&circuit_ids) {
+        shares.push(EncodedShare::read(input, set.get_circuit(id), held)?);
+    }
+    let share_hashes = hash_shares(shares.iter().map(EncodedShare::get_sections).collect());
+    let mut proofs = Vec::with_capacity(seats.len());
+    for (share, (_, share_hash)) in shares.iter().zip(share_hashes) {
+        let step_hashes = &mut transcript.nodes[get_index(&share.held)];
+        proofs.push(share.read_proof(member, share_hash, step_hashes)?);
     }
 
-    let mut transcript = BundleTranscript::new(&challenge.rows, positions);
-    let challenges = transcript.draw_challenges(&step_hashes);
-    let query = Query { challenges, basis: Basis::new(&challenges.point), hint };
-    if !challenge.is_hint_valid(&hint, &query.basis) {
+    let query = Query { challenges: transcript.draw_challenges(&selection.computed), hint };
+    if !challenge.is_hint_valid(&hint, query.get_point()) {
         return Err(ShareError::WrongHint);
     }
-    let mut weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
-    if !checks.into_iter().zip(&mut weights).all(|(check, weights)| check.has_true_values(weights))
-    {
-        return Err(ShareError::Inconsistent);
-    }
-    let leaf_prefix = transcript.finish();
-    let mut verified = Vec::with_capacity(seats.len());
-    for (share, id) in shares.into_iter().zip(circuit_ids) {
-        verified.push(share.check_answer(&weights[id.class_index], leaf_prefix)?);
+    let weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
+    let leaf_prefix = transcript.get_leaf_prefix();
+    let (mut verified, mut words) = (Vec::with_capacity(seats.len()), Vec::new());
+    for ((share, proof), id) in shares.iter().zip(&proofs).zip(circuit_ids) {
+        words.resize(share.circuit.layout.word_count(), Element::ZERO);
+        verified.push(share.check_answer(
+            proof,
+            &weights[id.class_index],
+            leaf_prefix,
+            &mut words,
+        )?);
     }
     Ok(verified)
 }
@@ -168,9 +176,10 @@ pub fn verify_bundle(
 /// Checks `statement`, and returns its circuits with the id of each seat's.
 fn find_circuits<'a>(
     challenges: &'a RowChallenges,
-    &Statement { ref positions, member, ref seats }: &Statement,
+    &Statement { first_position, ref committees, member, ref seats }: &Statement,
 ) -> Result<(CircuitSet<'a>, Vec<CircuitId>), ShareError> {
-    if positions.end.saturating_sub(positions.start) > BUNDLE_SIZE as u64
+    let positions = first_position..first_position.saturating_add(committees.len() as u64);
+    if committees.len() > BUNDLE_SIZE
         || !seats.is_sorted_by(|left, right| left.position < right.position)
         || !seats.iter().all(|held| positions.contains(&held.position))
     {
@@ -189,123 +198,136 @@ fn find_circuits<'a>(
     Ok((set, ids))
 }
 
-/// A share before the bundle's challenges are known.
-struct ReadShare {
-    position: u64,
-    values: ShareValues,
-    limit_product: Extension,
-    last_digits: Vec<OneHot>,
-    commitment: Digest,
-    summary: ProofSummary,
-    /// Empty for the seats 1 to 3.
-    claims: Vec<Extension>,
-    salt: ShortHash,
+/// The fields of a share. Its words are decoded only once the bundle's weights are known.
+struct EncodedShare<'a> {
+    held: HeldSeat,
+    circuit: &'a Circuit<'a>,
+    key: Secret,
+    randomness: SeatRandomness,
+    /// The explicit bytes of the witness section and of the hidden section.
+    sections: [&'a [u8]; 2],
+    path: &'a [u8],
+    proof: &'a [u8],
     answer_check: AnswerCheck,
-    retained: RetainedShare,
 }
 
-impl ReadShare {
-    /// Reads a share into `words` and `values`. One of the seats 4 to 7 also derives `step_hashes`.
-    fn read(
-        input: &mut &[u8],
-        circuit: &Circuit,
-        member: MemberId,
-        &HeldSeat { position, terms, seat }: &HeldSeat,
-        [words, values]: [&mut [Element]; 2],
-        step_hashes: &mut StepHashes,
-    ) -> Result<Self, DecodeError> {
-        let Circuit { challenges, layout, .. } = circuit;
-        let key = Secret::from(read_array(input)?);
-        let (share_hash, salt) = read_share(input, layout, seat, &key, words)?;
-        let share_root = read_root(input, seat, share_hash)?;
-        let policy_digest = challenges.policy.policy().digest();
-        let commitment = compute_commitment(&policy_digest, member, &terms, &share_root);
+/// What a seat knows of its transaction's proof.
+struct ReadProof {
+    commitment: Digest,
+    summary: ProofSummary,
+    /// The masked messages and the claims. Empty for the seats 1 to 3.
+    messages: Vec<Extension>,
+}
 
-        // Any 4 seats include one that derives the summary, and they have the same proof leaf.
-        let (summary, claims) = if is_seeded(seat) {
-            let digest = Digest(read_array(input)?);
-            let multipliers = read_extension_list(input, 1 + layout.key_count)?;
-            (ProofSummary { digest, multipliers }, Vec::new())
-        } else {
-            let mut messages = read_extension_list(input, layout.masks.len() / 2)?;
-            let mut transcript = Transcript::new(challenges, &commitment, position);
-            transcript.append_steps(layout.key_count, &messages);
-            *step_hashes = transcript.get_step_hashes();
-            let message_count = get_message_count(layout.key_count);
-            let masks = Extension::from_words_mut(&mut words[layout.masks.clone()]);
-            add_scaled(&mut masks[..message_count], &messages, get_secret_weight(seat).into());
-            messages.drain(..message_count);
-            (ProofSummary::new(transcript.digest(), &messages), messages)
-        };
-        read_words(input, values)?;
-        let answer_check = AnswerCheck::read_for_seat(seat, input)?;
-        let retained = RetainedShare::new(seat, terms.size_class, layout, &key, words);
-        let values = *Extension::from_words(values).as_array().expect("the length of the values");
-        let last_digits = layout.list_last_digits(words).copied().collect();
+impl<'a> EncodedShare<'a> {
+    fn read(
+        input: &mut &'a [u8],
+        circuit: &'a Circuit<'a>,
+        held: HeldSeat,
+    ) -> Result<Self, DecodeError> {
+        let (layout, seat) = (circuit.layout, held.seat);
+        let key = Secret::from(read_array(input)?);
+        let witness = read_slice(input, layout.get_witness_section().get_byte_count(seat))?;
+        let hidden = read_slice(input, layout.get_hidden_section().get_byte_count(seat))?;
         Ok(Self {
-            position,
-            values,
-            limit_product: circuit.compute_limit_product(words),
-            last_digits,
-            commitment,
-            summary,
-            claims,
-            salt,
-            answer_check,
-            retained,
+            held,
+            circuit,
+            randomness: SeatRandomness::new(&key),
+            key,
+            sections: [witness, hidden],
+            path: read_slice(input, size_of::<Digest>() * get_path_length(seat))?,
+            proof: read_slice(input, get_proof_length(layout, seat))?,
+            answer_check: AnswerCheck::read_for_seat(seat, input)?,
         })
     }
 
-    /// Computes the answer from the share's values, once those are checked, and checks it against the cubic.
+    fn get_sections(&self) -> ShareSections<'_> {
+        let witness_key = self.randomness.get_witness_key();
+        ShareSections { key: &self.key, witness_key, sections: self.sections }
+    }
+
+    /// Decodes the proof. One of the seats 4 to 7 also derives `step_hashes`.
+    fn read_proof(
+        &self,
+        member: MemberId,
+        share_hash: Digest,
+        step_hashes: &mut StepHashes,
+    ) -> Result<ReadProof, DecodeError> {
+        let Circuit { challenges, layout, .. } = self.circuit;
+        let HeldSeat { position, terms, seat } = self.held;
+        let share_root = read_root(&mut { self.path }, seat, share_hash)?;
+        let policy_digest = challenges.policy.policy().digest();
+        let commitment = compute_commitment(&policy_digest, member, &terms, &share_root);
+        let input = &mut { self.proof };
+        // Any 4 seats include one that derives the summary, and they have the same proof leaf.
+        if is_seeded(seat) {
+            let (digest, mut multiplier) = (Digest(read_array(input)?), Extension::ZERO);
+            read_extensions(input, std::slice::from_mut(&mut multiplier))?;
+            let summary = ProofSummary { digest, multiplier };
+            return Ok(ReadProof { commitment, summary, messages: Vec::new() });
+        }
+        let messages = read_extension_list(input, layout.masks.len() / 2)?;
+        let mut transcript = Transcript::new(challenges, &commitment, position);
+        transcript.append_steps(layout.key_count, &messages);
+        *step_hashes = transcript.get_step_hashes();
+        let claims = &messages[get_message_count(layout.key_count)..];
+        let summary = ProofSummary::new(transcript.digest(), claims);
+        Ok(ReadProof { commitment, summary, messages })
+    }
+
+    /// Decodes the share into `words`, computes its answer and checks that against the cubic.
     fn check_answer(
-        self,
+        &self,
+        &ReadProof { commitment, ref summary, ref messages }: &ReadProof,
         weights: &AnswerWeights,
         leaf_prefix: LeafPrefix,
+        words: &mut [Element],
     ) -> Result<VerifiedShare, ShareError> {
-        let Self { position, commitment, summary, salt, mut answer_check, retained, .. } = self;
-        let seat = retained.seat();
-        let values @ [consistency_value, ..] = self.values;
-        let value =
-            weights.combine_values(self.limit_product, self.last_digits.iter(), &values, &summary)
-                - weights.combine_claims(&self.claims) * get_secret_weight(seat);
-        let answer = Answer { value, salt };
+        let (circuit, layout, seat) = (self.circuit, self.circuit.layout, self.held.seat);
+        decode_share(layout, seat, &self.randomness, self.sections, words)?;
+        let mut value = Extension::ZERO;
+        if !is_seeded(seat) {
+            let (messages, claims) = messages.split_at(get_message_count(layout.key_count));
+            let masks = Extension::from_words_mut(&mut words[layout.masks.clone()]);
+            add_scaled(&mut masks[..messages.len()], messages, get_secret_weight(seat).into());
+            value = -weights.combine_claims(claims) * get_secret_weight(seat);
+        }
+        value += weights.combine_words(circuit, words, summary);
+        let consistency_value = compute_consistency_value(circuit, words);
+        let answer = Answer { value, salt: self.randomness.get_answer_salt() };
+        let mut answer_check = self.answer_check.clone();
         answer_check.hashes[seat.index()] = answer.hash(consistency_value);
-        let leaf_hasher =
-            LeafHasher::new(leaf_prefix, &commitment, position, &summary, &answer_check.hashes);
+        let leaf_hasher = LeafHasher::new(leaf_prefix, &commitment, summary, &answer_check.hashes);
         answer_check.answer_weight = leaf_hasher.get_answer_weight();
         if answer_check.get_consistency_value(seat, &answer) != consistency_value {
             return Err(ShareError::Inconsistent);
         }
         let proof_leaf = leaf_hasher.finish(&answer_check.cubic);
+        let retained =
+            RetainedShare::new(seat, self.held.terms.size_class, layout, &self.key, words);
         let holding = Holding { retained, answer, answer_check };
         Ok(VerifiedShare { commitment, proof_leaf, holding })
     }
 }
 
-/// Reads the explicit `words` of `seat`, expands the others from `key`, and returns the share's
-/// hash and the salt of its answer.
-pub(crate) fn read_share(
-    input: &mut &[u8],
+/// Unpacks the explicit `words` of `seat` from the bytes of both sections, and expands the others.
+pub(crate) fn decode_share(
     layout: &Layout,
     seat: Seat,
-    key: &Secret,
+    randomness: &SeatRandomness,
+    [mut witness_bytes, mut hidden_bytes]: [&[u8]; 2],
     words: &mut [Element],
-) -> Result<(Digest, ShortHash), DecodeError> {
-    let randomness = SeatRandomness::new(key);
-    let witness_key = randomness.get_witness_key();
-    let (explicit_bytes, hidden_bytes) = if is_seeded(seat) {
+) -> Result<(), DecodeError> {
+    if is_seeded(seat) {
         randomness.expand_share(layout, words);
-        Default::default()
-    } else {
-        let (witness, hidden) = words.split_at_mut(layout.hidden.start);
-        let (explicit, expanded) =
-            hidden.split_at_mut(layout.get_hidden_section().get_explicit_word_count(seat));
-        if !expanded.is_empty() {
-            randomness.expand_hidden_words(expanded);
-        }
-        (read_words(input, witness)?, read_words(input, explicit)?)
-    };
-    let hidden_digest = hash_hidden_share(key, hidden_bytes);
-    let share_hash = hash_share(&SeatOpening { witness_key, hidden_digest }, explicit_bytes);
-    Ok((share_hash, randomness.get_answer_salt()))
+        return Ok(());
+    }
+    let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+    let (explicit, expanded) =
+        hidden.split_at_mut(layout.get_hidden_section().get_explicit_word_count(seat));
+    if !expanded.is_empty() {
+        randomness.expand_hidden_words(expanded);
+    }
+    read_words(&mut witness_bytes, witness)?;
+    read_words(&mut hidden_bytes, explicit)
 }

@@ -3,7 +3,9 @@
 mod common;
 
 use common::{CURRENCY, Network, decide_in_every_quorum};
-use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, SizeClass};
+use curlew_crypto::sharing::compute_lagrange_weights;
+use curlew_crypto::{Element, Seat};
+use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, Policy, ScreeningKey, SizeClass};
 
 fn check_outcome(network: &mut Network, payment: &Payment) -> Outcome {
     let outcome = decide_in_every_quorum(&network.commit_and_deal(payment));
@@ -75,6 +77,27 @@ fn key_that_matches_only_the_bucket_or_only_the_fingerprint_passes() {
     payment.screening_keys[0].bucket = bucket;
     payment.screening_keys[1] = ScreeningKey { bucket: bucket ^ 1, fingerprint };
     assert!(check_outcome(&mut network, &payment).to_bits()[2]);
+}
+
+#[test]
+fn repeated_keys_and_padding_become_distinct_unlisted_keys() {
+    let create_key = |bucket, fingerprint| ScreeningKey { bucket, fingerprint };
+    let rows = Network::new(3, 0).policy.policy().limit_rows().to_vec();
+    let policy =
+        Policy::new(3, rows, [create_key(0, 1), create_key(0, 4)], SizeClass::Two).unwrap();
+    let mut network = Network::from_policy(policy);
+    let mut payment = network.draw_payment(3);
+    payment.screening_keys.copy_from_slice(&[create_key(9, 2), create_key(9, 2), create_key(7, 5)]);
+    assert!(check_outcome(&mut network, &payment).to_bits()[2]);
+    let weights = compute_lagrange_weights(*Seat::ALL.first_chunk().unwrap());
+    let shares = network.commit_and_deal(&payment).map(|holding| holding.retained().expand_words());
+    let get_word = |index: usize| {
+        let terms =
+            shares.iter().zip(weights).map(|(share, weight)| share.record()[index] * weight);
+        terms.sum::<Element>().value()
+    };
+    let expected = [[9, 2], [0, 3], [7, 5], [0, 0], [0, 6], [0, 7]];
+    assert_eq!(Vec::from_iter((2..14).map(get_word)), expected.as_flattened());
 }
 
 #[test]

@@ -5,9 +5,12 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{CURRENCY, create_group_key, encode_share, get_proof_leaf};
+use common::{CURRENCY, HOLDERS, Network, create_group_key, encode_share, get_proof_leaf};
 use curlew_crypto::{Digest, Seat, Secret};
-use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening, prove_bundle};
+use curlew_proof::{
+    BlockChallenge, CompiledPolicy, Opening, OpeningVersion, commit, create_opening, find_opening,
+    prove_bundle,
+};
 use curlew_rules::{
     KeyEncoding, LimitRow, MemberDirectory, MemberId, Payment, PaymentRecord, Policy, ScreeningKey,
     SettlementDate, SizeClass, TransactionKind,
@@ -49,8 +52,10 @@ fn variant_keys_do_not_change_a_stored_commitment_under_a_version_1_policy() {
     assert_eq!(payments.each_ref().map(|payment| payment.screening_keys.len()), [3, 5]);
     let (policy, seed) = (create_version_1_policy(&[]), Secret::from([1; 32]));
     let [expected, actual] = payments.map(|payment| {
-        let committed = commit(&policy, &payment, &seed, &create_group_key()).unwrap();
-        committed.create_opening().to_version_2().compute_commitment(&policy, &payment).unwrap()
+        let version = OpeningVersion::Two;
+        let (_, terms, commitment) =
+            create_opening(&policy, &payment, &seed, &create_group_key(), version).unwrap();
+        (terms, commitment)
     });
     assert_eq!(actual, expected);
 }
@@ -72,9 +77,10 @@ fn commitment_leaf_and_shares_are_stable() {
     };
     let committed = commit(&policy, &payment, &Secret::from([1; 32]), &create_group_key()).unwrap();
     let commitment = committed.commitment();
-    let [version_1, version_2] = [
+    let [version_1, version_2, version_3] = [
         "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4",
         "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
+        "4afccb83551f903970cca0d9a8dabf947c7f161c22a5e15a91b9934c25f3c2dd",
     ]
     .map(|text| {
         Digest(std::array::from_fn(|it| u8::from_str_radix(&text[2 * it..][..2], 16).unwrap()))
@@ -83,20 +89,45 @@ fn commitment_leaf_and_shares_are_stable() {
         find_opening(&policy, &payment, &Secret::from([1; 32]), &create_group_key(), &commitment)
             .unwrap()
     };
-    for (expected, length) in [(version_1, 448), (version_2, 449), (commitment, 449)] {
+    for (expected, length) in
+        [(version_1, 448), (version_2, 449), (version_3, 449), (commitment, 449)]
+    {
         let bytes = find(expected).to_bytes();
         let opened = Opening::from_bytes(&bytes).unwrap().compute_commitment(&policy, &payment);
         assert_eq!((bytes.len(), opened), (length, Ok((committed.terms(), expected))));
     }
-    let dealing = prove_bundle(vec![committed], &BlockChallenge::new(policy, &Digest([2; 32])), 3);
+    let dealing = prove_bundle(
+        vec![committed],
+        &BlockChallenge::new(policy, &Digest([2; 32])),
+        3,
+        &[HOLDERS],
+    );
     let shares =
         Digest::compute("test/shares", Seat::ALL.map(|seat| encode_share(&dealing, seat)).concat());
     assert_eq!(
         [commitment, get_proof_leaf(&dealing), shares].map(|digest| digest.to_string()),
         [
-            "4afccb83551f903970cca0d9a8dabf947c7f161c22a5e15a91b9934c25f3c2dd",
-            "065544aa677936b912cd9dd193151880b7b2e3981a80da5649aaf4884adeabbf",
-            "38c005a9336b7520f4f90486b194575d2dc3ce0c5f72b24d51f735bf9a1e2b05"
+            "4d845fe6abbbf4054bb20d3208647c6cb86bfc6cba99be2710cb5a886c585ad8",
+            "4fd97aeb4ea21c8667c8dbf97cdbdd8fae332947692ca4dd4f75682bcd75a989",
+            "fdc3ceace54adcc9d6aaa750de2de4783308525f8aac55e7aaaac1400194d971"
         ]
+    );
+}
+
+/// The digest is that of the commitments of release 0.3.0. The payments have padding and a repeated key.
+#[test]
+fn commitments_of_version_3_are_created_again_in_every_size_class() {
+    let mut network = Network::new(40, 50_000);
+    let commitments = SizeClass::ALL.map(|size_class| {
+        let (mut payment, seed) =
+            (network.draw_payment(size_class.key_count() - 1), network.draw_seed());
+        *payment.screening_keys.last_mut().unwrap() = payment.screening_keys[0];
+        let (policy, version) = (&network.policy, OpeningVersion::Three);
+        create_opening(policy, &payment, &seed, &create_group_key(), version).unwrap().2.0
+    });
+    let digest = Digest::compute("test/commitments", commitments.as_flattened());
+    assert_eq!(
+        digest.to_string(),
+        "5a2fa4ffa2a3f27ca6f7baab5e0a42606a9316e1545a8cb55976cf2805dc6538"
     );
 }

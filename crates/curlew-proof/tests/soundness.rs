@@ -5,7 +5,7 @@ mod common;
 use std::collections::HashSet;
 
 use common::{
-    CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share,
+    CURRENCY, HOLDERS, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share,
     get_proof_leaf,
 };
 use curlew_crypto::{Digest, MODULUS, Seat};
@@ -72,7 +72,7 @@ fn second_proof_has_another_leaf_and_its_answers_do_not_mix() {
     let payment = network.draw_payment(2);
     let committed = network.commit(&payment);
     let commitment = committed.commitment();
-    let dealings = prove_twice(vec![committed], &network.block, POSITION);
+    let dealings = prove_twice(vec![committed], &network.block, POSITION, &[HOLDERS]);
     assert_ne!(get_proof_leaf(&dealings[0]), get_proof_leaf(&dealings[1]));
     let [first, second] = dealings.map(|dealing| {
         Seat::ALL.map(|seat| {
@@ -152,7 +152,7 @@ fn share_is_rejected_under_another_statement_or_seat() {
     };
     assert_eq!(verify(|_| ()), None);
     assert_eq!(
-        verify(|s| (s.positions, s.seats[0].position) = (1..2, 1)),
+        verify(|s| (s.first_position, s.seats[0].position) = (1, 1)),
         Some(ShareError::WrongHint)
     );
     assert_eq!(verify(|s| s.member = MemberId(4)), Some(ShareError::WrongHint));
@@ -175,7 +175,7 @@ fn share_is_rejected_under_another_statement_or_seat() {
     assert!(verify(|s| s.seats[0].seat = Seat::ALL[5]).is_some());
     assert_eq!(verify(|s| s.seats[0].position += 1), Some(ShareError::InvalidPositions));
     assert_eq!(verify(|s| s.seats.push(s.seats[0])), Some(ShareError::InvalidPositions));
-    assert_eq!(verify(|s| s.positions.end = u64::MAX), Some(ShareError::InvalidPositions));
+    assert_eq!(verify(|s| s.committees = vec![HOLDERS; 65]), Some(ShareError::InvalidPositions));
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn proof_is_valid_only_with_the_beacon_of_its_block() {
         let other_block = BlockChallenge::new(network.policy.clone(), &Digest([1; 32]));
         let [dealing, other_dealing] = [&network.block, &other_block].map(|block| {
             let committed = commit(&network.policy, &payment, &seed, &create_group_key());
-            prove_bundle(vec![committed.unwrap()], block, POSITION)
+            prove_bundle(vec![committed.unwrap()], block, POSITION, &[HOLDERS])
         });
         assert_ne!(get_proof_leaf(&dealing), get_proof_leaf(&other_dealing));
         network.holder = HolderChallenge::new(&network.holder_policy, &Digest([1; 32]));

@@ -61,7 +61,7 @@ fn any_four_retained_shares_determine_the_record_the_flow_and_their_tags() {
     let mut record = vec![payment.amount, payment.counterparty.0.into()];
     record
         .extend(payment.screening_keys.iter().flat_map(|key| [key.bucket.into(), key.fingerprint]));
-    record.resize(shares[0].record().len(), 0);
+    record.extend([0, 0]);
     let mut flow = [Extension::ZERO; 40];
     flow[usize::from(payment.counterparty.0)] = Extension::new(
         Element::new(payment.amount % (1 << 24)),

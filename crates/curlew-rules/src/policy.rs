@@ -364,8 +364,12 @@ impl Policy {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));
             }
         }
-        let keys = || self.get_screening_keys(payment).iter().chain([&ScreeningKey::PADDING]);
-        if keys().any(|a| keys().any(|b| a.fingerprint == b.fingerprint && a != b)) {
+        let keys = self.get_screening_keys(payment);
+        let has_collision = |(index, key): (usize, &ScreeningKey)| {
+            let collides = |it: &ScreeningKey| it.fingerprint == key.fingerprint && it != key;
+            collides(&ScreeningKey::PADDING) || keys[..index].iter().any(collides)
+        };
+        if keys.iter().enumerate().any(has_collision) {
             return Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision));
         }
         let limits = self

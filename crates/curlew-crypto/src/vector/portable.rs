@@ -29,9 +29,7 @@ pub fn multiply(values: &mut [Extension], factors: &[Extension]) {
 #[inline(always)]
 pub fn add_scaled(sums: &mut [Extension], terms: &[Extension], scalar: Extension) {
     for (sum, &term) in sums.iter_mut().zip(terms) {
-        let [real, imaginary] = scalar.multiply_wide(term);
-        sum.real = Element::reduce_product(real + u128::from(sum.real.0));
-        sum.imaginary = Element::reduce_product(imaginary + u128::from(sum.imaginary.0));
+        *sum = scalar.multiply_add(term, *sum);
     }
 }
 

@@ -10,14 +10,14 @@ use curlew_proof::byzantine::prove_forged_passes;
 
 use crate::DealJob;
 use crate::submission::dealer::group_seats_by_holder;
-use crate::submission::jobs::Dealt;
+use crate::submission::jobs::{Bundle, Dealt};
 
 /// Replaces [`DealJob::run`].
 pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
     let is_accomplice = |id| network.get_firm(id).is_some_and(|it| ACCOMPLICE_FIRMS.contains(&it));
     let challenge = BlockChallenge::new(job.policy.clone(), &job.beacon);
     let (mut dealings, mut forged) = (Vec::new(), BTreeMap::new());
-    for (first_position, payments) in job.take_bundles() {
+    for Bundle { first_position, payments, committees } in job.take_bundles() {
         let split_honest_seats = |position| {
             let seats = job.draw.get_committee(position).seats();
             let honest: Vec<_> = seats.filter(|it| !is_accomplice(it.1)).map(|it| it.0).collect();
@@ -28,7 +28,7 @@ pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
         let (verifiers, skipped_seats): (Vec<_>, Vec<_>) =
             positions.map(|position| split_honest_seats(position).unzip()).unzip();
         let (dealing, answers) =
-            prove_forged_passes(payments, &challenge, first_position, &verifiers);
+            prove_forged_passes(payments, &challenge, first_position, &committees, &verifiers);
         let indices = (first_position - job.batch) as usize..;
         for (index, (skipped, answers)) in indices.zip(skipped_seats.into_iter().zip(answers)) {
             forged.extend(skipped.map(|skipped| (index, (skipped, answers))));

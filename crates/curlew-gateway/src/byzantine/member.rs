@@ -106,7 +106,7 @@ impl FaultyMember {
 fn deal_twice(mut job: DealJob) -> Dealt {
     let challenge = BlockChallenge::new(job.policy.clone(), &job.beacon);
     let (true_dealings, false_dealings): (Vec<_>, Vec<_>) = (job.take_bundles().into_iter())
-        .map(|(position, payments)| prove_twice(payments, &challenge, position).into())
+        .map(|it| prove_twice(it.payments, &challenge, it.first_position, &it.committees).into())
         .unzip();
     let (mut first, mut second) =
         (job.encode_deals(true_dealings), job.encode_deals(false_dealings));

@@ -60,16 +60,19 @@ impl Dealer {
 
     fn encode_frame(&self, seats: &[(usize, Seat)], substituted: Option<SeatMap>) -> Bytes {
         let bundles = seats.chunk_by(|left, right| left.0 / BUNDLE_SIZE == right.0 / BUNDLE_SIZE);
-        let bundles: Vec<_> =
-            bundles.map(|seats| (&self.dealings[seats[0].0 / BUNDLE_SIZE], seats)).collect();
         let index_in_bundle = |&(index, seat): &(usize, Seat)| (index % BUNDLE_SIZE, seat);
-        let headers = Vec::from_iter(bundles.iter().map(|(dealing, seats)| {
-            let transactions = seats.iter().map(|&(index, _)| (index as u16, self.terms[index]));
-            (transactions.collect(), dealing.get_message_length(seats.iter().map(index_in_bundle)))
-        }));
+        let (headers, bundles): (Vec<_>, Vec<_>) = bundles
+            .map(|seats| {
+                let dealing = &self.dealings[seats[0].0 / BUNDLE_SIZE];
+                let transactions =
+                    seats.iter().map(|&(index, _)| (index as u16, self.terms[index]));
+                let seats = Vec::from_iter(seats.iter().map(index_in_bundle));
+                ((transactions.collect(), dealing.get_message_length(&seats)), (dealing, seats))
+            })
+            .unzip();
         let write_bundle = |header_index: usize, frame: &mut Vec<u8>| {
-            let (dealing, seats) = bundles[header_index];
-            dealing.write_shares(seats.iter().map(index_in_bundle), frame);
+            let (dealing, seats) = &bundles[header_index];
+            dealing.write_shares(seats, frame);
         };
         let siblings = [&self.commitment_tree, &self.proof_tree]
             .map(|tree| tree.prove(seats.iter().map(|&(index, _)| index)));

@@ -12,7 +12,7 @@ use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Assignment, Draw, Network, codec};
 use curlew_proof::{
-    BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing,
+    BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, HolderIds,
     prove_bundle,
 };
 use curlew_rules::{Payment, PaymentFault};
@@ -168,23 +168,36 @@ pub(crate) struct Dealt {
     pub(crate) frames: Vec<(AuditorId, Bytes)>,
 }
 
+/// The payments of a [`DealJob`] that are proved together.
+pub(crate) struct Bundle {
+    pub(crate) first_position: u64,
+    pub(crate) payments: Vec<CommittedPayment>,
+    pub(crate) committees: Vec<HolderIds>,
+}
+
 impl DealJob {
     pub(crate) fn run(mut self) -> Dealt {
         let challenge = BlockChallenge::new(self.policy.clone(), &self.beacon);
-        let prove = |(position, payments)| prove_bundle(payments, &challenge, position);
+        let prove = |Bundle { first_position, payments, committees }| {
+            prove_bundle(payments, &challenge, first_position, &committees)
+        };
         // A second bundle that is not full does not count.
         let chunk_length = if self.payments.len() < 2 * MIN_PAYMENTS_PER_THREAD { 2 } else { 1 };
         let dealings = map_in_parallel(self.take_bundles(), chunk_length, prove);
         self.encode_deals(dealings)
     }
 
-    /// Removes the payments, and returns each bundle of them with its first position.
-    pub(crate) fn take_bundles(&mut self) -> Vec<(u64, Vec<CommittedPayment>)> {
+    /// Removes the payments, and returns each bundle of them.
+    pub(crate) fn take_bundles(&mut self) -> Vec<Bundle> {
         let mut payments = std::mem::take(&mut self.payments).into_iter();
         let positions = (self.batch..).take(payments.len()).step_by(BUNDLE_SIZE);
-        positions
-            .map(|position| (position, payments.by_ref().take(BUNDLE_SIZE).collect()))
-            .collect()
+        let take_bundle = |first_position| {
+            let payments: Vec<_> = payments.by_ref().take(BUNDLE_SIZE).collect();
+            let positions = (first_position..).take(payments.len());
+            let committees = positions.map(|it| self.draw.get_committee(it).to_numbers()).collect();
+            Bundle { first_position, payments, committees }
+        };
+        positions.map(take_bundle).collect()
     }
 
     /// Encodes each holder's deal from the `dealings` of the batch's bundles.

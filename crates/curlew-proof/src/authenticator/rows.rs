@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, TransactionKind};
 
-use crate::layout::RetainedLayout;
+use crate::layout::{Layout, RetainedLayout};
 
 /// Bounds the coefficients of a record's polynomial, and the blocks of a flow.
 pub(crate) const MAX_COEFFICIENT_COUNT: usize =
@@ -140,6 +140,55 @@ impl RowVisitor for ProofSize {
     }
 
     fn visit_row(&mut self, _: Element, _: &[Element], _: &[Element]) {
+        self.row_count += 1;
+    }
+}
+
+/// For each equation of a row, the indices and coefficients of the words that it adds up.
+pub(crate) type SparseSums = Vec<Vec<(usize, Element)>>;
+
+/// The factors, the point and the products of one row.
+pub(crate) type TagRow = [SparseSums; 3];
+
+/// Returns the rows of [`visit_rows`] as sums of words. They are linear, so the vector in which one word is 1
+/// gives that word's coefficients.
+pub(crate) fn list_tag_rows(layout: &Layout, kind: TransactionKind) -> Vec<TagRow> {
+    let (mut rows, mut words) = (Vec::new(), vec![Element::ZERO; layout.word_count()]);
+    for word_index in (0..layout.retained.flow.end).chain(layout.hidden.start..layout.masks.start) {
+        words[word_index] = Element::ONE;
+        let intermediates = words[layout.tag_intermediates.clone()].iter();
+        let recorder =
+            &mut RowRecorder { rows: &mut rows, row_count: 0, word_index, intermediates };
+        visit_rows(recorder, &layout.retained, kind, &words, layout.get_authenticators(&words));
+        words[word_index] = Element::ZERO;
+    }
+    rows
+}
+
+struct RowRecorder<'a> {
+    rows: &'a mut Vec<TagRow>,
+    row_count: usize,
+    word_index: usize,
+    intermediates: std::slice::Iter<'a, Element>,
+}
+
+impl RowVisitor for RowRecorder<'_> {
+    fn visit_word(&mut self, _: Element) -> Element {
+        *self.intermediates.next().expect("the layout has counted the words")
+    }
+
+    fn visit_row(&mut self, point: Element, factors: &[Element], products: &[Element]) {
+        if self.row_count == self.rows.len() {
+            self.rows.push(TagRow::default());
+        }
+        for (sums, values) in
+            self.rows[self.row_count].iter_mut().zip([factors, &[point], products])
+        {
+            sums.resize(values.len(), Vec::new());
+            for (sum, &value) in sums.iter_mut().zip(values) {
+                sum.extend((value != Element::ZERO).then_some((self.word_index, value)));
+            }
+        }
         self.row_count += 1;
     }
 }

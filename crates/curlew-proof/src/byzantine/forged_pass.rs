@@ -7,8 +7,7 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, THRESHOLD};
 
 use crate::answer::Answer;
 use crate::dealing::{Alterations, prove_altered};
-use crate::query::ShareValues;
-use crate::{ANSWER_LENGTH, BlockChallenge, CommittedPayment, Dealing};
+use crate::{ANSWER_LENGTH, BlockChallenge, CommittedPayment, Dealing, HolderIds};
 
 /// Each seat's answer for one payment.
 pub type ForgedAnswers = [[u8; ANSWER_LENGTH]; COMMITTEE_SIZE];
@@ -21,12 +20,7 @@ struct ForgedPasses<'a> {
 
 impl Alterations for ForgedPasses<'_> {
     /// Adds the cubic that is zero at the honest seats and turns the outcome into a pass.
-    fn alter_answers(
-        &self,
-        index: usize,
-        _: &mut [ShareValues; THRESHOLD],
-        answers: &mut [Extension; THRESHOLD],
-    ) {
+    fn alter_answers(&self, index: usize, answers: &mut [Extension; THRESHOLD]) {
         if let Some(honest_seats) = self.honest_seats[index] {
             let roots = honest_seats.map(|seat| Element::new(u8::from(seat).into()));
             let evaluate = |point| roots.iter().map(|&root| root - Element::new(point)).product();
@@ -48,11 +42,12 @@ pub fn prove_forged_passes(
     payments: Vec<CommittedPayment>,
     challenge: &BlockChallenge,
     first_position: u64,
+    committees: &[HolderIds],
     honest_seats: &[Option<[Seat; THRESHOLD - 1]>],
 ) -> (Dealing, Vec<ForgedAnswers>) {
     let forgery = ForgedPasses { honest_seats, answers: RefCell::default() };
     let salts: Vec<_> = payments.iter().map(|payment| payment.answer_salts.clone()).collect();
-    let dealing = prove_altered(payments, challenge, first_position, &forgery);
+    let dealing = prove_altered(payments, challenge, first_position, committees, &forgery);
     let answers = forgery.answers.into_inner().into_iter().zip(salts).map(|(cubic, salts)| {
         Seat::ALL.map(|seat| {
             Answer { value: evaluate_at_seat(&cubic, seat), salt: salts[seat.index()] }.to_bytes()

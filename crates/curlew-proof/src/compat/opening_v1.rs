@@ -5,9 +5,10 @@
 
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 
+use super::opening_v3::hash_hidden_share;
 use crate::authenticator::TaggedVector;
 use crate::commitment::{DealerRandomness, share_section};
-use crate::hidden::{FIXED_WORD_COUNT, SeatRandomness, hash_hidden_share};
+use crate::hidden::{FIXED_WORD_COUNT, SeatRandomness};
 use crate::layout::{Layout, Section};
 use crate::opening::SeatOpening;
 

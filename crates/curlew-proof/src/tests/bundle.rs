@@ -1,18 +1,21 @@
-//! Bundles of several proofs: their shared challenges, and a holder's check of combined shares.
+//! Bundles of several proofs: their shared challenges.
 
-use curlew_crypto::{Digest, Element, Extension, THRESHOLD};
+use curlew_crypto::{Digest, Element, Seat};
 use curlew_rules::{
     Currency, LimitRow, MemberId, Outcome, Payment, Policy, SettlementDate, SizeClass,
 };
+use rand::Rng;
 
-use super::common::{Network, POSITION, create_group_key, decide_in_every_quorum, write_message};
+use super::common::{
+    Network, POSITION, create_group_key, decide_in_every_quorum, encode_share, write_message,
+};
 use crate::byzantine::{Fault, commit_with_fault};
-use crate::dealing::{Alterations, prove_altered};
-use crate::layout::{get_claim_count, get_message_count};
-use crate::query::{ProofChallenges, ShareValues};
-use crate::transcript::{BundleTranscript, STEP_COUNT, StepHashes, Transcript};
+use crate::layout::{CLAIM_COUNT, get_message_count, is_seeded};
+use crate::step_tree::StepTree;
+use crate::transcript::{BundleTranscript, MAX_STEP_COUNT, StepHashes, Transcript, get_step_count};
 use crate::{
-    BUNDLE_SIZE, Dealing, ShareError, Statement, VerifiedShare, prove_bundle, verify_bundle,
+    BUNDLE_SIZE, Dealing, HeldSeat, ShareError, Statement, VerifiedShare, prove_bundle,
+    verify_bundle,
 };
 
 fn draw_payments(network: &mut Network, count: usize) -> Vec<Payment> {
@@ -36,13 +39,14 @@ fn each_payment_of_a_mixed_bundle_has_its_own_outcome() {
     let rows = rows.flat_map(|&row| [row, LimitRow { currency, transaction_limit: 7, ..row }]);
     let policy = Policy::new(5, rows, policy.sanctions_keys().to_vec(), SizeClass::Two);
     let mut network = Network::from_policy(policy.unwrap());
-    for size in [2, 3, 7, BUNDLE_SIZE] {
+    for size in [2, 3, 7, 8, 9, BUNDLE_SIZE] {
         let (mut payments, mut committed, mut expected) =
             (draw_payments(&mut network, size), Vec::new(), Vec::new());
         for (index, payment) in payments.iter_mut().enumerate() {
             match index % 7 {
                 1 => payment.screening_keys = network.draw_payment(6).screening_keys,
                 2 => payment.screening_keys[0] = network.draw_listed_key(),
+                4 => payment.screening_keys = network.draw_payment(24).screening_keys,
                 3 => payment.settlement_date = SettlementDate(20_001),
                 5 | 6 => payment.currency = currency,
                 _ => {}
@@ -63,10 +67,11 @@ fn each_payment_of_a_mixed_bundle_has_its_own_outcome() {
             }
         }
         let commitments: Vec<_> = committed.iter().map(|it| it.commitment).collect();
-        let dealing = prove_bundle(committed, &network.block, POSITION);
+        let statements = network.draw_statements(&payments);
+        let dealing = prove_bundle(committed, &network.block, POSITION, &statements[0].committees);
         let hashes: Vec<_> = commitments.into_iter().zip(dealing.list_proof_leaves()).collect();
         let mut holdings = vec![[const { None }; 7]; size];
-        for statement in network.draw_statements(&payments) {
+        for statement in statements {
             let shares = verify_message(&network, &dealing, &statement).unwrap();
             for (held, share) in statement.seats.iter().zip(shares) {
                 let index = (held.position - POSITION) as usize;
@@ -80,111 +85,98 @@ fn each_payment_of_a_mixed_bundle_has_its_own_outcome() {
     }
 }
 
-/// Adds each payment's error to one of its values at every seat. The answers match the false value.
-struct FalseValues {
-    value_index: usize,
-    errors: Vec<Extension>,
+/// A bundle with too few steps would draw nu before the claims of its largest proof.
+#[test]
+fn step_count_outside_that_of_the_proof_and_the_maximum_is_rejected() {
+    let mut network = Network::new(5, 100);
+    let (payment, seat) = (network.draw_payment(12), Seat::ALL[4]);
+    let committed = network.commit(&payment);
+    let mut bytes = encode_share(&network.prove(committed), seat);
+    let (statement, minimum) = (network.get_statement(&payment, seat), get_step_count(12));
+    for step_count in 0..=u8::MAX {
+        bytes[0] = step_count;
+        let expected = match usize::from(step_count) {
+            actual if actual == minimum => None,
+            actual if (minimum..=MAX_STEP_COUNT).contains(&actual) => Some(ShareError::WrongHint),
+            actual => Some(ShareError::WrongStepCount { minimum, actual }),
+        };
+        assert_eq!(network.verify_bytes(&statement, &bytes).err(), expected);
+    }
 }
 
-impl Alterations for FalseValues {
-    /// With this claim, the third value has the weight 1 in an answer, like the second.
-    fn alter_claims(&self, _: usize, claims: &mut [Extension]) {
-        claims[0] = Extension::ONE;
-    }
-
-    fn alter_answers(
-        &self,
-        index: usize,
-        values: &mut [ShareValues; THRESHOLD],
-        answers: &mut [Extension; THRESHOLD],
-    ) {
-        for (values, answer) in values.iter_mut().zip(answers) {
-            values[self.value_index] += self.errors[index];
-            *answer += self.errors[index] * Element::from(self.value_index > 0);
+/// A substitute verifies any seats, which lie in the leaves of several holders.
+#[test]
+fn verifier_of_any_seats_has_the_leaves_of_the_dealer() {
+    let mut network = Network::new(5, 100);
+    for size in [3, 9, BUNDLE_SIZE] {
+        let payments = draw_payments(&mut network, size);
+        let committed = payments.iter().map(|payment| network.commit(payment)).collect();
+        let statement = network.draw_statements(&payments).remove(0);
+        let dealing = prove_bundle(committed, &network.block, POSITION, &statement.committees);
+        let leaves: Vec<_> = dealing.list_proof_leaves().collect();
+        let terms = network.policy.policy().get_public_terms(&payments[0]).unwrap();
+        for seat_range in [7, 14, 70].repeat(10) {
+            let seats = (POSITION..).take(size).filter_map(|position| {
+                let seat = *Seat::ALL.get(network.random.random_range(0..seat_range))?;
+                Some(HeldSeat { position, terms, seat })
+            });
+            let statement = Statement { seats: seats.collect(), ..statement.clone() };
+            let shares = verify_message(&network, &dealing, &statement).unwrap();
+            let expected =
+                statement.seats.iter().map(|it| leaves[(it.position - POSITION) as usize]);
+            assert!(shares.iter().map(|share| share.proof_leaf).eq(expected), "{size} payments");
         }
     }
 }
 
-/// Returns the dealing and each holder's statement for a bundle with `false_values`.
-fn deal_false_values(
-    network: &mut Network,
-    false_values: &FalseValues,
-) -> (Dealing, Vec<Statement>) {
-    let payments = draw_payments(network, false_values.errors.len());
-    let committed = payments.iter().map(|payment| network.commit(payment)).collect();
-    let dealing = prove_altered(committed, &network.block, POSITION, false_values);
-    (dealing, network.draw_statements(&payments))
-}
-
+/// A verifier takes the other nodes from the dealer. It still has other challenges than the dealer from the
+/// step on in which its own copy of a proof differs, so no leaf can hold a second version of a message.
 #[test]
-fn exactly_the_holders_of_a_share_with_a_false_value_reject() {
-    let mut network = Network::new(5, 100);
-    let (zero, one) = (Extension::ZERO, Extension::ONE);
-    let single_errors =
-        (0..8).map(|index| (0..8).map(|at| Element::from(at == index).into()).collect());
-    let other_errors = [vec![one], vec![zero, one], vec![one; 8], [one, -one].repeat(4)];
-    for errors in single_errors.chain(other_errors) {
-        for value_index in 0..3 {
-            let false_values = FalseValues { value_index, errors: errors.clone() };
-            let (dealing, statements) = deal_false_values(&mut network, &false_values);
-            for statement in statements {
-                let mut indices =
-                    statement.seats.iter().map(|it| (it.position - POSITION) as usize);
-                let expected =
-                    indices.any(|index| errors[index] != zero).then_some(ShareError::Inconsistent);
-                assert_eq!(verify_message(&network, &dealing, &statement).err(), expected);
+fn each_challenge_depends_on_exactly_the_earlier_messages_of_every_proof() {
+    const STEP_COUNT: usize = get_step_count(2);
+    let mut network = Network::new(4, 0);
+    let step_lengths: [_; STEP_COUNT] = [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 6, 6, 5];
+    let steps = step_lengths.into_iter().enumerate().flat_map(|(step, length)| vec![step; length]);
+    let steps: Vec<_> = steps.collect();
+    assert_eq!(steps.len(), get_message_count(2) + CLAIM_COUNT);
+    for size in [5, 20] {
+        let payments = draw_payments(&mut network, size);
+        let tree = StepTree::new(&network.draw_statements(&payments)[0].committees);
+        let rows = &network.block.rows;
+        let hash_proof = |proof: usize, changed_index: Option<usize>| -> StepHashes {
+            let is_changed = |index| Element::from(Some(index) == changed_index).into();
+            let mut transcript = Transcript::new(rows, &Digest([0; 32]), proof as u64);
+            transcript.append_steps(2, &Vec::from_iter((0..steps.len()).map(is_changed)));
+            transcript.get_step_hashes()
+        };
+        let proofs: Vec<_> = (0..size).map(|proof| hash_proof(proof, None)).collect();
+        let mut dealer = BundleTranscript::new(rows, &tree, 0, STEP_COUNT);
+        let original: [_; STEP_COUNT] =
+            std::array::from_fn(|step| dealer.draw_challenge(proofs.iter().map(|it| it[step])));
+        let explicit_seats = Seat::ALL.into_iter().filter(|&seat| !is_seeded(seat));
+        for (proof, seat) in explicit_seats.flat_map(|seat| (0..size).map(move |it| (it, seat))) {
+            let selection = tree.select_nodes([(proof, seat)].into_iter());
+            for (index, &step) in steps.iter().enumerate() {
+                let mut verifier = BundleTranscript::new(rows, &tree, 0, STEP_COUNT);
+                selection.received.iter().for_each(|&it| verifier.nodes[it] = dealer.nodes[it]);
+                verifier.nodes[proof] = hash_proof(proof, Some(index));
+                let changed = verifier.draw_challenges(&selection.computed);
+                let differences = changed.iter().zip(&original).map(|(left, right)| left != right);
+                assert!(
+                    differences.eq((0..STEP_COUNT).map(|at| at >= step)),
+                    "proof {proof} of {size}, {seat:?}, message {index}"
+                );
             }
         }
     }
 }
 
 #[test]
-fn false_values_that_cancel_in_one_private_combination_fail_the_other() {
-    let mut network = Network::new(5, 100);
-    for weights in network.holder.share_weights {
-        let errors = [Element::ZERO, weights[2], -weights[1]].map(Extension::from).into();
-        let (dealing, mut statements) =
-            deal_false_values(&mut network, &FalseValues { value_index: 1, errors });
-        let mut seats: Vec<_> = statements.iter().flat_map(|it| it.seats.clone()).collect();
-        seats.sort_by_key(|held| held.position);
-        seats.dedup_by_key(|held| held.position);
-        let statement = Statement { seats, ..statements.remove(0) };
-        assert_eq!(
-            verify_message(&network, &dealing, &statement).err(),
-            Some(ShareError::Inconsistent)
-        );
-        let original = std::mem::replace(&mut network.holder.share_weights, [weights; 2]);
-        assert_eq!(verify_message(&network, &dealing, &statement).err(), None);
-        network.holder.share_weights = original;
-    }
-}
-
-#[test]
-fn each_challenge_depends_on_exactly_the_earlier_messages_of_every_proof() {
-    let network = Network::new(4, 0);
-    let (rows, message_count) = (&network.block.rows, get_message_count(2) + get_claim_count(2));
-    let draw_challenges = |changed: Option<(usize, usize)>| {
-        let proofs: [StepHashes; 5] = std::array::from_fn(|proof| {
-            let is_changed = |index| Element::from(Some((proof, index)) == changed).into();
-            let mut transcript = Transcript::new(rows, &Digest([0; 32]), proof as u64);
-            transcript.append_steps(2, &Vec::from_iter((0..message_count).map(is_changed)));
-            transcript.get_step_hashes()
-        });
-        let ProofChallenges { lookup_scale, point, mask_weight, check_weight } =
-            BundleTranscript::new(rows, &(0..5)).draw_challenges(&proofs);
-        [&[lookup_scale][..], &point, &[mask_weight, check_weight]].concat()
-    };
-    let original = draw_challenges(None);
-    let step_lengths: [_; STEP_COUNT] = [1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 7];
-    let steps = step_lengths.into_iter().enumerate().flat_map(|(step, length)| vec![step; length]);
-    for (index, step) in steps.enumerate() {
-        for proof in 0..5 {
-            let changed = draw_challenges(Some((proof, index)));
-            let differences = changed.iter().zip(&original).map(|(left, right)| left != right);
-            assert!(
-                differences.eq((0..STEP_COUNT).map(|at| at >= step)),
-                "proof {proof}, message {index}"
-            );
-        }
+fn holder_of_a_full_bundle_receives_at_most_five_nodes() {
+    let mut network = Network::new(4, 0);
+    let payments = draw_payments(&mut network, BUNDLE_SIZE);
+    for Statement { committees, seats, .. } in network.draw_statements(&payments) {
+        let seats = seats.iter().map(|held| ((held.position - POSITION) as usize, held.seat));
+        assert_eq!(StepTree::new(&committees).select_nodes(seats).received.len(), 5);
     }
 }

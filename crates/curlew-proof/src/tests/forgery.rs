@@ -1,16 +1,23 @@
 //! False witnesses. Each forgery is consistent except for the rule that it names.
 
+use curlew_crypto::vector::dot;
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, TransactionKind};
 
-use super::common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum};
-use crate::circuit::{Circuit, MAX_ROW_COUNT};
+use super::common::{
+    CURRENCY, HOLDERS, Network, POSITION, create_group_key, decide_in_every_quorum,
+};
+use crate::challenge::RowChallenges;
+use crate::circuit::{Circuit, RowSink};
 use crate::commitment::commit_altered;
 use crate::dealing::{Alterations, prove_altered};
 use crate::hidden::write_authenticators;
-use crate::layout::{LIMB_BITS, Layout, RADIX};
+use crate::layout::{DIGIT_BITS, LIMB_BITS, Layout};
 use crate::prover::compute_quotient_values;
-use crate::witness::{write_comparison, write_derived_words};
+use crate::term::Term;
+use crate::witness::{
+    write_common_words, write_comparison, write_derived_words, write_one_hots, write_separation,
+};
 
 /// Follows `forge` with correct authenticators, so that their rows do not detect it.
 fn authenticate_forgery(
@@ -47,6 +54,21 @@ fn draw_payment_above_limit(network: &mut Network) -> Payment {
     Payment { counterparty: MemberId(1), amount: 1_000, ..network.draw_payment(2) }
 }
 
+/// Records each row's product less its output.
+struct RowErrors<'a>(&'a [Element], Vec<Extension>);
+
+impl RowSink for RowErrors<'_> {
+    fn push<const L: usize, const R: usize, const O: usize>(
+        &mut self,
+        left: [Term; L],
+        right: [Term; R],
+        output: [Term; O],
+    ) {
+        let product = Term::evaluate_sum(left, self.0) * Term::evaluate_sum(right, self.0);
+        self.1.push(product - Term::evaluate_sum(output, self.0));
+    }
+}
+
 /// Counts the rows that a forgery violates. The honest prover assumes one-hot digits and fails on
 /// some forgeries by itself, which says nothing about the rows.
 fn count_violated_rows(
@@ -62,23 +84,21 @@ fn count_violated_rows(
     let values = compute_quotient_values(&circuit, table, words);
     let values = Extension::as_words(&values);
     words[layout.masks.start..][..values.len()].copy_from_slice(values);
-    let mut columns = [[Extension::ZERO; MAX_ROW_COUNT]; 3];
-    let scales = vec![Extension::ONE; layout.key_count];
-    circuit.write_rows(words, &scales, columns.each_mut().map(|column| &mut column[..]));
-    let [left, right, mut outputs] = columns;
-    outputs[circuit.get_limit_row()] += circuit.compute_limit_product(words);
-    for (output, [bucket, _]) in outputs.iter_mut().zip(layout.get_keys(words)) {
-        *output = *output - table[bucket.value() as usize % table.len()];
+    let errors = list_row_errors(&circuit, table, words);
+    errors.iter().filter(|&&error| error != Extension::ZERO).count()
+}
+
+fn list_row_errors(circuit: &Circuit, table: &[Extension], words: &[Element]) -> Vec<Extension> {
+    let layout = circuit.layout;
+    let mut sink = RowErrors(words, Vec::new());
+    circuit.write_rows(&mut sink);
+    let mut errors = sink.1;
+    assert_eq!(errors.len(), layout.row_count);
+    errors[circuit.get_limit_row()] += -circuit.compute_limit_product(words);
+    for (error, [bucket, _]) in errors.iter_mut().zip(layout.get_keys(words)) {
+        *error += table[bucket.value() as usize % table.len()];
     }
-    let get_error = |row: usize| left[row] * right[row] - outputs[row];
-    let weights = circuit.get_row_weights().iter().enumerate();
-    let mut errors: Vec<_> = weights.map(|(row, &weight)| weight * get_error(row)).collect();
-    // The rows of the pair equation count as one.
-    let pair_start = layout.key_count * (crate::layout::DIGIT_COUNT + 2);
-    let pair_error = errors.drain(pair_start..pair_start + layout.key_count - 1).sum();
-    errors.push(pair_error);
-    words[layout.bits.clone()].iter().filter(|bit| bit.value() > 1).count()
-        + errors.iter().filter(|&&error| error != Extension::ZERO).count()
+    errors
 }
 
 /// Asserts that a forgery violates exactly one row, and is ill-formed.
@@ -196,13 +216,37 @@ fn lookup_outside_the_records_bucket_violates_exactly_one_row() {
     payment.screening_keys[0] = ScreeningKey { bucket: 2, fingerprint: 5 };
     let mut count_for_entries = |first_entries: [Element; 3]| {
         count_violated_rows(&mut network, &payment, |layout, words| {
-            words[layout.get_one_hot(0, 0)][..3].copy_from_slice(&first_entries);
+            words[layout.get_one_hot(0, 0)].copy_from_slice(&first_entries);
         })
     };
     let (zero, one, half) = (Element::ZERO, Element::ONE, Element::new(2).invert());
     assert_eq!(count_for_entries([zero, one, zero]), 0);
     assert_eq!(count_for_entries([one, zero, zero]), 1, "bucket 1");
     assert_eq!(count_for_entries([half, zero, half]), 1, "the mean of buckets 1 and 3");
+}
+
+/// Replaces the record's keys with `keys`, which can repeat a fingerprint, and shifts their remainders by
+/// `errors` that sum to zero. All other words follow from those as they do for an honest dealer.
+fn forge_keys(
+    network: &Network,
+    payment: &Payment,
+    keys: Vec<ScreeningKey>,
+    errors: [(usize, Element); 2],
+) -> impl Fn(&Layout, &mut [Element]) + use<> {
+    let (policy, payment) = (network.policy.clone(), payment.clone());
+    move |layout, words| {
+        let limits = policy.policy().get_transaction_limits(payment.member, CURRENCY).unwrap();
+        let limit = limits[usize::from(payment.counterparty.0)];
+        words[layout.quotient.clone()].fill(Element::ZERO);
+        write_common_words(&policy, layout, &payment, &keys, limit, words);
+        write_one_hots(&keys, DIGIT_BITS, &mut words[layout.one_hots.clone()]);
+        write_separation(layout, words);
+        for (index, error) in errors {
+            words[layout.remainders.start + index] += error;
+        }
+        write_derived_words(layout, words);
+        assert_eq!(words[layout.outcome.start + 1], Element::ONE, "the forgery claims a pass");
+    }
 }
 
 /// The sum of the quotients fixes only the sum of the remainders of one fingerprint.
@@ -213,32 +257,47 @@ fn remainder_moved_between_copies_of_a_listed_key_is_ill_formed() {
     {
         let (mut payment, key) = (network.draw_payment(key_count), network.draw_listed_key());
         pair.iter().for_each(|&index| payment.screening_keys[index] = key);
-        check_forgery(&mut network, &payment, |layout, words| {
-            for (index, remainder) in pair.into_iter().zip([Element::ONE, -Element::ONE]) {
-                words[layout.remainders.start + index] = remainder;
-            }
-            write_derived_words(layout, words);
-        });
+        let errors = [(pair[0], Element::ONE), (pair[1], -Element::ONE)];
+        let forge = forge_keys(&network, &payment, payment.screening_keys.to_vec(), errors);
+        check_forgery(&mut network, &payment, forge);
     }
 }
 
 #[test]
 fn remainder_averaged_with_a_listed_fingerprint_in_another_bucket_is_ill_formed() {
     let mut network = Network::new(40, 5_000);
-    let (policy, key) = (network.policy.clone(), network.draw_listed_key());
-    let mut payment = network.draw_payment(2);
-    payment.screening_keys.fill(key);
+    let (payment, key) = (network.draw_payment(2), network.draw_listed_key());
+    let keys = vec![key, ScreeningKey { bucket: key.bucket ^ 1, ..key }];
+    let remainder = network.policy.divide_buckets(&keys, &mut [Element::ZERO; 64])[1];
+    let error = remainder * Element::new(2).invert();
+    let forge = forge_keys(&network, &payment, keys, [(0, error), (1, -error)]);
+    check_forgery(&mut network, &payment, forge);
+}
+
+/// With a repeated fingerprint, residues that sum to zero make the sum of the fractions vanish, so only the
+/// non-zero output of the quotient's row rejects them. No choice of D helps, since it is monic.
+#[test]
+fn repeated_fingerprint_with_cancelling_residues_is_ill_formed_for_a_zero_polynomial() {
+    let mut network = Network::new(40, 5_000);
+    let (payment, key) = (network.draw_payment(2), network.draw_listed_key());
+    let forge =
+        forge_keys(&network, &payment, vec![key; 2], [(0, Element::ONE), (1, -Element::ONE)]);
     check_forgery(&mut network, &payment, |layout, words| {
-        let buckets = [key.bucket, key.bucket ^ 1].map(usize::from);
-        let quotient = &mut words[layout.quotient.clone()];
-        quotient.fill(Element::ZERO);
-        let fingerprint = Element::new(key.fingerprint);
-        let remainders = buckets.map(|bucket| policy.divide_bucket(bucket, fingerprint, quotient));
-        words[layout.remainders.clone()].fill(remainders[1] * Element::new(2).invert());
-        words[layout.retained.record.end - 2] = Element::new(buckets[1] as u64);
-        for (entry, digit) in layout.get_one_hot(1, 0).zip(1..) {
-            words[entry] = (digit == buckets[1] % RADIX).into();
-        }
+        forge(layout, words);
+        let separation = [Element::ONE, -Element::ONE, Element::ZERO, Element::ZERO];
+        words[layout.separation.clone()].copy_from_slice(&separation);
+    });
+}
+
+/// Without gamma, an error in a residue would cancel the same error in its key's remainder.
+#[test]
+fn residue_that_absorbs_a_false_remainder_is_ill_formed() {
+    let mut network = Network::new(40, 5_000);
+    let mut payment = network.draw_payment(2);
+    payment.screening_keys[0] = network.draw_listed_key();
+    check_forgery(&mut network, &payment, |layout, words| {
+        words[layout.remainders.start] += Element::ONE;
+        words[layout.separation.start] += Element::ONE;
         write_derived_words(layout, words);
     });
 }
@@ -266,12 +325,21 @@ fn quotient_value_that_cancels_under_the_row_weights_is_ill_formed() {
         commit_altered(&network.policy, &payment, &seed, &create_group_key(), forge, |_| ())
             .unwrap();
     let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
-    let weights = circuit.get_row_weights();
+    let RowChallenges { point, row_weights, .. } = circuit.challenges;
     let [first, second] = [0, 1].map(|index| {
-        let fingerprint = Element::new(payment.screening_keys[index].fingerprint);
-        weights[index] * (Extension::from(fingerprint) - circuit.challenges.point)
+        Extension::from(Element::new(payment.screening_keys[index].fingerprint)) - *point
     });
-    let shift = ShiftedValue(weights[1] * (first - second).invert());
-    let dealing = prove_altered(vec![committed], &network.block, POSITION, &shift);
+    // The second value has the error 1 / second, and the quotient's row multiplies the sum of the errors by
+    // -D(rho). A shift of the first value adds to that sum, and to the first lookup.
+    let sum_weight = -row_weights[2] * first * second;
+    let shift = sum_weight * second.invert() * (-row_weights[0] * first - sum_weight).invert();
+    let (layout, mut words) = (circuit.layout, committed.words.clone());
+    let mut values = compute_quotient_values(&circuit, &network.block.bucket_values, &words);
+    values[0] += shift;
+    words[layout.masks.start..][..4].copy_from_slice(Extension::as_words(&values));
+    let errors = list_row_errors(&circuit, &network.block.bucket_values, &words);
+    assert_eq!(dot(&errors, row_weights), Extension::ZERO, "the errors cancel without lambda");
+    let dealing =
+        prove_altered(vec![committed], &network.block, POSITION, &[HOLDERS], &ShiftedValue(shift));
     assert_eq!(decide_in_every_quorum(&network.verify_all(&payment, &dealing)), Outcome::IllFormed);
 }

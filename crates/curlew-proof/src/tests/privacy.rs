@@ -6,25 +6,28 @@ use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret, packing};
 use curlew_rules::{MemberId, Payment};
 
-use super::common::{CURRENCY, Network, create_group_key, list_subsets};
+use super::common::{CURRENCY, HOLDERS, Network, create_group_key, list_subsets};
 use crate::CommittedPayment;
 use crate::answer::Answer;
 use crate::circuit::Circuit;
 use crate::commitment::{encode_payment, share_witness};
 use crate::hidden::SeatRandomness;
-use crate::layout::{Layout, get_digit, get_message_count};
+use crate::layout::{CLAIM_COUNT, Layout, ROUND_COUNT, get_digit, get_message_count};
 use crate::opening::SeatOpening;
+use crate::point::list_point_weights;
 use crate::prover::{MessageWriter, send_messages};
-use crate::query::{Query, compute_consistency_value};
+use crate::query::{AnswerWeights, ProofSummary, compute_consistency_value};
 use crate::share_tree::hash_share;
-use crate::transcript::{BundleTranscript, Transcript};
-use crate::verifier::read_share;
+use crate::step_tree::StepTree;
+use crate::transcript::{BundleTranscript, Transcript, get_step_count};
+use crate::verifier::decode_share;
 use crate::witness::write_witness;
 
 fn expand_share(layout: &Layout, committed: &CommittedPayment, seat: Seat) -> Vec<Element> {
     let share = &committed.shares[seat.index()];
     let mut words = vec![Element::ZERO; layout.word_count()];
-    read_share(&mut &share.bytes[..], layout, seat, &share.key, &mut words).unwrap();
+    let (randomness, sections) = (SeatRandomness::new(&share.key), share.split_bytes(layout, seat));
+    decode_share(layout, seat, &randomness, sections.into(), &mut words).unwrap();
     words
 }
 
@@ -191,13 +194,11 @@ fn each_message_and_claim_has_its_own_mask() {
         let mask_range = circuit.layout.masks.clone();
         let masks = Extension::from_words(&committed.words[mask_range.clone()]).to_vec();
         let transcript = Transcript::new(rows, &committed.commitment, 0);
-        let mut writers = [MessageWriter::new(&circuit, table, transcript, &mut committed.words)];
-        let Query { challenges, basis, .. } = send_messages(
-            table,
-            &mut BundleTranscript::new(rows, &(0..1)),
-            &mut writers,
-            |_, _| (),
-        );
+        let mut writers = [MessageWriter::new(&circuit, transcript, &mut committed.words)];
+        let step_count = get_step_count(key_count);
+        let tree = StepTree::new(&[HOLDERS]);
+        let mut transcript = BundleTranscript::new(rows, &tree, 0, step_count);
+        let query = send_messages(table, &mut transcript, &mut writers, &());
         let [writer] = writers;
         assert_eq!(writer.messages.len(), masks.len());
         let plaintexts = Extension::from_words(&writer.words[mask_range]);
@@ -205,12 +206,30 @@ fn each_message_and_claim_has_its_own_mask() {
         for index in 0..message_count {
             assert_eq!(writer.messages[index] + masks[index], plaintexts[index], "message {index}");
         }
-        let digit_values = payment.screening_keys.iter().flat_map(|key| {
-            let digits = basis.digits.iter().enumerate();
-            digits.map(|(index, weights)| weights[get_digit(key.bucket.into(), index)])
-        });
-        for (index, value) in (message_count + 1..).zip(digit_values) {
-            assert_eq!(writer.messages[index], value + challenges.mask_weight * masks[index]);
+        let point = &query.challenges[1 + ROUND_COUNT..step_count - 1];
+        let (weights, digit_values) =
+            (list_point_weights(key_count + 2, point), query.compute_digit_values());
+        let (row_weight, mask_weight) = (weights[key_count], weights[key_count + 1]);
+        assert_ne!(mask_weight, Extension::ZERO);
+        // The first claim also has the left factors, so only the check below covers it.
+        for claim in 1..CLAIM_COUNT {
+            let terms = payment.screening_keys.iter().zip(&weights).map(|(key, &weight)| {
+                weight * digit_values[claim + 1][get_digit(key.bucket.into(), claim + 1)]
+            });
+            let (index, value) = (message_count + claim, row_weight + terms.sum());
+            assert_eq!(writer.messages[index], value + mask_weight * masks[index], "claim {claim}");
+        }
+        // The answer's check of each claim is zero for an honest dealer, and has that claim's mask in it.
+        let claims = &writer.messages[message_count..];
+        let summary = ProofSummary::new(writer.transcript.digest(), claims);
+        let answer_weights = AnswerWeights::new(&circuit, &query);
+        let original = answer_weights.combine_words(&circuit, writer.words, &summary);
+        for claim in 0..CLAIM_COUNT {
+            let (mut words, mut shifts) = (writer.words.to_vec(), [Extension::ZERO; CLAIM_COUNT]);
+            words[circuit.layout.masks.start + 2 * (message_count + claim)] += Element::ONE;
+            shifts[claim] = mask_weight;
+            let changed = answer_weights.combine_words(&circuit, &words, &summary);
+            assert_eq!(changed - original, answer_weights.combine_claims(&shifts), "claim {claim}");
         }
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use curlew_crypto::{Digest, MODULUS, Seat, Secret};
 use curlew_proof::{
     BlockChallenge, CommittedPayment, CompiledPolicy, Dealing, Evaluation, HeldSeat,
-    HolderChallenge, HolderPolicy, Holding, ShareError, Statement, VerifiedShare, commit,
-    prove_bundle, verify_bundle,
+    HolderChallenge, HolderIds, HolderPolicy, Holding, ShareError, Statement, VerifiedShare,
+    commit, prove_bundle, verify_bundle,
 };
 use curlew_rules::{
     BUCKET_COUNT, Currency, LimitRow, MAX_AMOUNT, MemberId, Outcome, Payment, Policy, ScreeningKey,
@@ -20,6 +20,8 @@ use rand_chacha::ChaCha8Rng;
 
 pub const CURRENCY: Currency = Currency(*b"EUR");
 pub const POSITION: u64 = 77;
+/// The committee of a bundle with one payment.
+pub const HOLDERS: HolderIds = [0, 1, 2, 3, 4, 5, 6];
 
 pub fn draw_key(random: &mut impl Rng) -> ScreeningKey {
     let bucket = random.random_range(0..BUCKET_COUNT as u16);
@@ -96,19 +98,30 @@ impl Network {
     pub fn get_statement(&self, payment: &Payment, seat: Seat) -> Statement {
         let terms = self.policy.policy().get_public_terms(payment).unwrap();
         let seats = vec![HeldSeat { position: POSITION, terms, seat }];
-        Statement { positions: POSITION..POSITION + 1, member: payment.member, seats }
+        Statement {
+            first_position: POSITION,
+            committees: vec![HOLDERS],
+            member: payment.member,
+            seats,
+        }
     }
 
     /// Draws the committees of a bundle of one member's `payments`. Returns each of 12 holders' statement.
     pub fn draw_statements(&mut self, payments: &[Payment]) -> Vec<Statement> {
-        let positions = POSITION..POSITION + payments.len() as u64;
-        let statement = Statement { positions, member: payments[0].member, seats: Vec::new() };
+        let mut holders: Vec<_> = (0..12).collect();
+        let draw_committee = |_| {
+            holders.shuffle(&mut self.random);
+            *holders.first_chunk().unwrap()
+        };
+        let committees: Vec<HolderIds> = payments.iter().map(draw_committee).collect();
+        let (first_position, member) = (POSITION, payments[0].member);
+        let statement =
+            Statement { first_position, committees: committees.clone(), member, seats: Vec::new() };
         let mut statements = vec![statement; 12];
-        for (payment, position) in payments.iter().zip(POSITION..) {
+        for ((payment, committee), position) in payments.iter().zip(committees).zip(POSITION..) {
             let terms = self.policy.policy().get_public_terms(payment).unwrap();
-            statements.shuffle(&mut self.random);
-            for (statement, seat) in statements.iter_mut().zip(Seat::ALL) {
-                statement.seats.push(HeldSeat { position, terms, seat });
+            for (holder, seat) in committee.into_iter().zip(Seat::ALL) {
+                statements[usize::from(holder)].seats.push(HeldSeat { position, terms, seat });
             }
         }
         statements
@@ -116,7 +129,7 @@ impl Network {
 
     /// Proves a bundle that has only `committed`.
     pub fn prove(&self, committed: CommittedPayment) -> Dealing {
-        prove_bundle(vec![committed], &self.block, POSITION)
+        prove_bundle(vec![committed], &self.block, POSITION, &[HOLDERS])
     }
 
     pub fn commit(&mut self, payment: &Payment) -> CommittedPayment {
@@ -173,15 +186,15 @@ pub fn create_group_key() -> Secret {
 
 pub fn encode_share(dealing: &Dealing, seat: Seat) -> Vec<u8> {
     let mut bytes = Vec::new();
-    dealing.write_shares([(0, seat)], &mut bytes);
-    assert_eq!(bytes.len(), dealing.get_message_length([(0, seat)]));
+    dealing.write_shares(&[(0, seat)], &mut bytes);
+    assert_eq!(bytes.len(), dealing.get_message_length(&[(0, seat)]));
     bytes
 }
 
 /// Appends the message for the holder with `statement`.
 pub fn write_message(dealing: &Dealing, statement: &Statement, output: &mut Vec<u8>) {
     let seats = statement.seats.iter().map(|it| ((it.position - POSITION) as usize, it.seat));
-    dealing.write_shares(seats, output);
+    dealing.write_shares(&Vec::from_iter(seats), output);
 }
 
 /// Returns the leaf of the first payment.

@@ -154,9 +154,11 @@ fn advice_with_another_payment_id_is_a_mismatch() {
             assert_ne!(verification.exit_code, Some(0), "the advice verifies with another {field}");
             verification.expect_error(&["does not open"]);
             // An opening of release 0.2.0 binds none of them.
-            let seats = original["opening"].as_str().unwrap().strip_suffix("03").unwrap();
-            advice["opening"] = json!(format!("{seats}02"));
-            run_advice_verify(&cluster, &advice).expect_error(&["does not open"]);
+            let seats = original["opening"].as_str().unwrap().strip_suffix("04").unwrap();
+            for version in ["02", "03"] {
+                advice["opening"] = json!(format!("{seats}{version}"));
+                run_advice_verify(&cluster, &advice).expect_error(&["does not open"]);
+            }
         }
         cluster.write_file("advice.json", original.to_string());
         cluster.run_command("advice verify advice.json --idempotency-key k").expect_success();

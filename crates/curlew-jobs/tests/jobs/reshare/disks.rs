@@ -111,13 +111,22 @@ fn many_old_disks_keep_the_shares_that_they_have() {
             false => simulation.list_rows()[&1][..4].iter().map(|row| row.0).collect(),
         };
         auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+        let unaffected = list_rows_without(simulation, &auditors);
         add_payments(simulation);
         let height = simulation.blocks().len() as u64;
         let nodes = auditors.into_iter().map(NodeId::Auditor).collect();
         let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
         simulation.end_fault(crash);
-        assert_rows_move(&mut network, 1..31, height);
+        assert_rows_move(&mut network, (1..31).filter(|it| !unaffected.contains(it)), height);
+        assert_rows_move(&mut network, unaffected.into_iter(), 0);
     }
+}
+
+/// Returns the positions of the rows that none of `auditors` holds. Their losses give those no reason to move.
+fn list_rows_without(simulation: &mut Simulation, auditors: &[AuditorId]) -> Vec<u64> {
+    let mut rows = simulation.list_rows();
+    rows.retain(|_, rows| rows.iter().all(|(holder, _)| !auditors.contains(holder)));
+    rows.into_keys().collect()
 }
 
 /// Asserts that the rows at `positions` get 7 correct shares of a generation above `height`.
@@ -147,6 +156,7 @@ fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
         let simulation = &mut network.simulation;
         let auditors = Vec::from_iter(simulation.list_rows()[&1][..4].iter().map(|row| row.0));
         auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+        let unaffected = list_rows_without(simulation, &auditors);
         add_payments(simulation);
         let height = simulation.blocks().len() as u64;
         let nodes = Vec::from_iter(auditors.into_iter().map(NodeId::Auditor));
@@ -167,7 +177,9 @@ fn old_disk_keeps_its_shares_whichever_losses_precede_or_follow_it() {
             position <= 30 && (latest <= Some(height) || share_count >= 4)
         });
         assert!(rows.contains_key(&1));
-        assert_rows_move(&mut network, rows.into_keys(), height);
+        let affected = rows.into_keys().filter(|position| !unaffected.contains(position));
+        assert_rows_move(&mut network, affected, height);
+        assert_rows_move(&mut network, unaffected.into_iter(), 0);
     }
 }
 
