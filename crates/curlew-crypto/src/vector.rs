@@ -88,6 +88,15 @@ pub fn subtract(values: &mut [Extension], terms: &[Extension]) {
     );
 }
 
+/// Asks the processor to load `values` into its cache. It has no other effect.
+#[inline(always)]
+pub fn prefetch<T>(values: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    avx2::prefetch(values);
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = values;
+}
+
 /// The number of words that fill a whole number of bytes when packed.
 const GROUP_WORD_COUNT: usize = 8;
 const GROUP_BYTE_COUNT: usize = MODULUS_BITS;

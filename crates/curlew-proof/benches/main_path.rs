@@ -22,6 +22,7 @@ use prio::vdaf::{Aggregator, Client, VerifyTransition};
 use rand::{Rng, SeedableRng};
 
 const BATCH_COUNT: usize = 41;
+const EVICTION_BYTES: usize = 128 << 20;
 /// Each holder sends its answer to every other holder.
 const ANSWER_MESSAGE_COUNT: usize = COMMITTEE_SIZE * (COMMITTEE_SIZE - 1);
 
@@ -119,8 +120,13 @@ fn run_batch(
 fn run_case(member_count: usize, listed_key_count: usize, key_counts: &[usize], size: usize) {
     let mut network = Network::new(member_count, listed_key_count);
     let (_, compile_us) = measure(|| CompiledPolicy::new(network.policy.policy().clone()));
+    // A node's other work evicts the list from the caches between two blocks, and so does this buffer.
+    let mut other_data = vec![0u8; EVICTION_BYTES];
+    let mut evict_caches =
+        || black_box(&mut other_data).iter_mut().step_by(64).for_each(|it| *it ^= 1);
     let ([block_us, holder_us], _) = summarize(|| {
         let beacon = Digest(network.random.random());
+        evict_caches();
         let block_us = measure(|| BlockChallenge::new(network.policy.clone(), &beacon)).1;
         [block_us, measure(|| HolderChallenge::new(&network.holder_policy, &beacon)).1]
     });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_crypto::vector::{add_scaled, dot};
+use curlew_crypto::vector::{add_scaled, dot, prefetch};
 use curlew_crypto::{BlockHasher, Digest, Element, Extension, Hasher, Secret, expand_key};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, SizeClass};
 
@@ -11,6 +11,7 @@ use crate::authenticator::rows::MAX_COEFFICIENT_COUNT;
 use crate::circuit::MAX_ROW_COUNT;
 use crate::layout::{RADIX, ROUND_COUNT};
 use crate::point::list_point_weights;
+use crate::policy::PREFETCH_DISTANCE;
 use crate::term::list_word_weights;
 use crate::transcript::Transcript;
 
@@ -157,11 +158,12 @@ impl HolderChallenge {
     /// Derives the challenges of [`BlockChallenge::new`] from `beacon`.
     pub fn new(policy: &HolderPolicy, beacon: &Digest) -> Self {
         let rows = RowChallenges::new(policy.policy.clone(), beacon);
-        let projected_values = policy
-            .polynomials
-            .iter()
-            .map(|polynomial| dot(polynomial, &rows.point_powers))
-            .collect();
+        let polynomials = &policy.polynomials;
+        let evaluate = |index: usize| {
+            prefetch(&polynomials[(index + PREFETCH_DISTANCE) % polynomials.len()]);
+            dot(&polynomials[index], &rows.point_powers)
+        };
+        let projected_values = (0..polynomials.len()).map(evaluate).collect();
         Self { rows, hint_weights: policy.hint_weights, projected_values }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot_words, run_with_bmi2};
+use curlew_crypto::vector::{dot_words, prefetch, run_with_bmi2};
 use curlew_crypto::{Element, Extension, Seat};
 use curlew_rules::{
     BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, Policy, PublicTerms, ScreeningKey, SizeClass,
@@ -14,6 +14,10 @@ use curlew_rules::{
 use crate::authenticator::rows::{TagRow, list_tag_rows};
 use crate::bundle::get_share_length;
 use crate::layout::Layout;
+
+/// How many polynomials ahead a scan loads. Other work evicts the list between two blocks, and the processor's own
+/// prefetching stops at each page.
+pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
 /// One word for each screening key.
 pub(crate) type KeyWords = ArrayVec<Element, MAX_SCREENING_KEY_COUNT>;
@@ -88,9 +92,7 @@ impl CompiledPolicy {
         });
         let mut divisions = ArrayVec::<_, MAX_SCREENING_KEY_COUNT>::from_iter(divisions);
         let length = divisions.iter().map(|division| division.0.len()).max().unwrap_or(0);
-        // One read of each cache line, with no arithmetic between them, makes the misses overlap.
-        let first_words = divisions.iter().flat_map(|division| division.0.iter().step_by(8));
-        std::hint::black_box(first_words.fold(0, |bits, word| bits | word.value()));
+        divisions.iter().for_each(|division| prefetch(division.0));
         // The divisions advance together, so that their multiplications overlap.
         run_with_bmi2(
             #[inline(always)]
@@ -113,7 +115,11 @@ impl CompiledPolicy {
 
     /// Evaluates every bucket's polynomial at the point whose powers are `powers`.
     pub(crate) fn evaluate_buckets(&self, powers: &[Extension]) -> Vec<Extension> {
-        (0..BUCKET_COUNT).map(|bucket| dot_words(self.get_polynomial(bucket), powers)).collect()
+        let evaluate_bucket = |bucket: usize| {
+            prefetch(self.get_polynomial((bucket + PREFETCH_DISTANCE) % BUCKET_COUNT));
+            dot_words(self.get_polynomial(bucket), powers)
+        };
+        (0..BUCKET_COUNT).map(evaluate_bucket).collect()
     }
 
     /// Returns the coefficients of the polynomial of `bucket`, lowest degree first.

@@ -47,6 +47,15 @@ impl Avx2 {
     }
 }
 
+#[inline(always)]
+pub fn prefetch<T>(values: &[T]) {
+    const CACHE_LINE_LENGTH: usize = 64;
+    for offset in (0..size_of_val(values)).step_by(CACHE_LINE_LENGTH) {
+        // SAFETY: every x86-64 processor has SSE, and the instruction accepts any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(values.as_ptr().cast::<i8>().wrapping_add(offset)) }
+    }
+}
+
 /// Lane j of a packed group has word j without its low 3j bits, then word j + 1 from bit 61 - 3j.
 const OWN_SHIFTS: [u64; GROUP_WORD_COUNT] = [0, 3, 6, 9, 12, 15, 18, 21];
 
