@@ -1,9 +1,12 @@
 //! Repairs of many losses finish although some of their jobs fail repeatedly.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{Commit, ResharePost};
+use curlew_messages::maintenance::{JobId, PostBody};
 use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, JobBehaviour, JobLiar, Simulation};
@@ -90,9 +93,10 @@ fn campaigns_that_time_out_on_one_row_delay_no_later_repair() {
 
 #[test]
 fn retries_exclude_two_liars_that_make_their_victims_suspects() {
-    // The liars withhold at random, and in some runs no row needs a retry.
+    // The liars withhold at random, and in some runs no row needs a retry. This counts the runs that
+    // have retries, all of which exclude both liars.
     static RETRIED_RUN_COUNT: AtomicUsize = AtomicUsize::new(0);
-    sweep_seeds(&[0, 1, 3], |seed| {
+    sweep_seeds(&Vec::from_iter(0..=11), |seed| {
         let liar = JobLiar { behaviour: JobBehaviour::WithheldFragments, probability: 0.3 };
         let liars = [AuditorId(8), AuditorId(10)];
         let config = Config {
@@ -102,12 +106,31 @@ fn retries_exclude_two_liars_that_make_their_victims_suspects() {
         };
         let mut network = Network::from_config(config, 0);
         submit_separately(&mut network.simulation, 8);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        network.simulation.set_post_filter(move |post| {
+            if let PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) = &post.body
+                && post.job == JobId(1)
+            {
+                stored.blame.accused.iter().for_each(|&id| _ = sender.send((post.auditor, id)));
+            }
+            true
+        });
         network.refresh();
         let commits = network.list_commits();
-        RETRIED_RUN_COUNT.fetch_add((commits.len() > 1).into(), Ordering::Relaxed);
-        for commit in &commits[1..] {
-            assert!(liars.iter().all(|liar| commit.excluded.contains(liar)), "{commit:?}");
+        let excludes_both = |commit: &Commit| liars.iter().all(|it| commit.excluded.contains(it));
+        let is_counted = commits.len() > 1 && commits[1..].iter().all(excludes_both);
+        RETRIED_RUN_COUNT.fetch_add(is_counted.into(), Ordering::Relaxed);
+        let accusations = BTreeSet::from_iter(receiver.try_iter());
+        for (index, commit) in commits[1..].iter().enumerate() {
+            for liar in liars.iter().filter(|liar| !commit.excluded.contains(liar)) {
+                // Two accusers can be the liars themselves, so the first retry may exclude them instead.
+                let accusers = accusations.iter().filter(|it| it.1 == *liar).map(|it| it.0);
+                assert!(index == 0 && (1..=2).contains(&accusers.clone().count()), "{commit:?}");
+                assert!(accusers.clone().all(|id| commit.excluded.contains(&id)), "{commit:?}");
+            }
         }
     });
-    assert!(RETRIED_RUN_COUNT.load(Ordering::Relaxed) >= 2);
+    assert!(RETRIED_RUN_COUNT.load(Ordering::Relaxed) >= 3);
 }
