@@ -1,7 +1,7 @@
 # Review of the tests that changed for 0.4.0
 
 A model that wrote none of the changes compared every test function and helper of 05534e60 with its successor, and with the authors' lists of changed tests.
-It read the code, and ran only the tests that it changed. It found no changed seed or timeout of a fault test, apart from the rows below.
+It read the code, and ran only the tests that it changed. It covers the commits up to fa8a2556, and found no changed seed or timeout of a fault test beyond those below.
 
 ## Strictness that was lost, and is restored
 
@@ -19,6 +19,9 @@ It read the code, and ran only the tests that it changed. It found no changed se
 - A stopped leaver is not retired, and an array is not atomic. The successors of their tests keep the faults.
 - `distance_does_not_shrink_the_window` has 10 rounds in place of 6, from a window that is 32 times smaller.
 - `advice_fails_if_one_share_is_off_the_cubic` runs only under protocol version 3.
+- The shorter proof changed every simulated draw. In `retries_exclude_two_liars_*`, a first retry may now omit a liar if it excludes that liar's 1 or 2 accusers.
+  The proposed version also passed with no accuser, which was tightened. It runs 12 seeds in place of 3, and 3 must meet the original assertion.
+  Two tests of old disks no longer require a move of a row that none of the restarted auditors holds.
 
 ## The download of re-audit verdicts for advice receipts
 
