@@ -43,3 +43,9 @@ The price is the file count: the inputs of a paused merge stay, and a lookup of 
 input is still one call.
 
 One timer came (the poll of a paused job), and one counter (flushed bytes). The files' format is unchanged.
+
+## Not built: one write for another member's batch
+
+A gateway writes a batch's row in each block that changes it, about 3 times. The buffer replaces the earlier versions, so a run gets a second one only if a flush falls
+between them, and merges would hardly shrink. At 37 batches a block and 40 gateways, one write would save about 4 encodings and insertions for each payment; I guess 4 µs.
+Listings read unsettled rows from the store on other threads, and each flush must hold every row up to its cursor, so it needs a shared overlay that flushes include.

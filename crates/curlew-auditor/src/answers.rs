@@ -11,7 +11,7 @@ use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use curlew_proof::AnswerError;
 use tracing::warn;
 
-use crate::batch::{TrackedBatch, list_block_batches};
+use crate::batch::{TrackedBatch, is_group_complete};
 use crate::{Auditor, AuditorStatistics};
 
 /// The number of seats, cyclically after its own, that a holder sends its answer to.
@@ -69,7 +69,12 @@ impl Auditor {
     /// receipts are arriving.
     pub(crate) fn send_answers(&mut self, now: Now) {
         let is_complete = |group: &BTreeSet<u64>| {
-            !list_block_batches(&self.batches, group).any(TrackedBatch::is_acceptance_imminent)
+            is_group_complete(
+                &self.batches,
+                &self.acceptance_arrivals,
+                group,
+                TrackedBatch::is_acceptance_imminent,
+            )
         };
         let mut answers = BTreeMap::<AuditorId, Vec<Answer>>::new();
         for batch in self.schedule.unanswered.poll_batches(now, is_complete) {

@@ -12,6 +12,7 @@ use curlew_messages::{IndexSet, NodeId, Outcomes};
 use curlew_timers::Backoff;
 
 use crate::StoreCommand;
+use crate::arrivals::{Arrivals, Origin};
 use crate::encrypted_answers::EncryptedAnswers;
 use crate::shares::{Ordering, ShareSet};
 use crate::substitute::Substitution;
@@ -134,8 +135,9 @@ impl TrackedBatch {
         now_ms - std::mem::replace(&mut self.stage_start_ms, now_ms)
     }
 
-    pub(crate) fn get_ordering_height(&self) -> Option<u64> {
-        Some(self.ordering.as_ref()?.context.height)
+    fn get_origin(&self) -> Option<Origin> {
+        let header = &self.shares.as_ref()?.header;
+        Some(Origin { member: header.member, height: header.height })
     }
 
     /// Returns the attestation of the shares verified as a substitute, while the ledger needs it.
@@ -168,16 +170,24 @@ impl TrackedBatch {
     }
 }
 
-/// Returns those of `batches` that have shares, and were ordered in the block of a batch of `group`.
-pub(crate) fn list_block_batches<'a>(
-    batches: &'a BTreeMap<u64, Box<TrackedBatch>>,
+/// Returns the origins of the batches of `group` that have shares.
+pub(crate) fn list_origins(
+    batches: &BTreeMap<u64, Box<TrackedBatch>>,
     group: &BTreeSet<u64>,
-) -> impl Iterator<Item = &'a TrackedBatch> {
-    let get_height = |tracked: &TrackedBatch| Some(tracked.shares.as_ref()?.header.height);
-    let heights: BTreeSet<_> =
-        group.iter().filter_map(|batch| get_height(batches.get(batch)?)).collect();
-    (batches.values().map(Box::as_ref))
-        .filter(move |tracked| get_height(tracked).is_some_and(|height| heights.contains(&height)))
+) -> impl Iterator<Item = Origin> {
+    group.iter().filter_map(|batch| batches.get(batch)?.get_origin())
+}
+
+/// Returns whether `group` waits for none of the `batches` with shares for which `is_unfinished` holds.
+pub(crate) fn is_group_complete(
+    batches: &BTreeMap<u64, Box<TrackedBatch>>,
+    arrivals: &Arrivals,
+    group: &BTreeSet<u64>,
+    is_unfinished: impl Fn(&TrackedBatch) -> bool,
+) -> bool {
+    let unfinished =
+        batches.values().filter_map(|it| it.get_origin().filter(|_| is_unfinished(it)));
+    !arrivals.delays_group(list_origins(batches, group), unfinished)
 }
 
 #[derive(Default)]

@@ -12,6 +12,8 @@ use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 use tracing::warn;
 
+use crate::batch::list_origins;
+use crate::schedule::get_linger_ms;
 use crate::shares::{DealError, Ordering, ShareSet};
 use crate::{Auditor, AuditorStatistics};
 
@@ -19,12 +21,11 @@ use crate::{Auditor, AuditorStatistics};
 const MAX_EARLY_DEAL_BYTES: usize = 8 << 20;
 
 impl Auditor {
-    /// Hands the verified shares to the store once their blocks owe no further deal.
+    /// Hands the verified shares to the store once their blocks owe no further deal that they wait for.
     pub(crate) fn store_deals(&mut self, now: Now) {
         let is_complete = |batches: &BTreeSet<u64>| {
-            let get_height = |batch| self.batches.get(batch)?.get_ordering_height();
-            let heights: BTreeSet<_> = batches.iter().map(get_height).collect();
-            !self.awaited_deals.iter().any(|batch| heights.contains(&get_height(batch)))
+            let arrivals = &self.deal_arrivals;
+            !arrivals.delays_group(list_origins(&self.batches, batches), arrivals.list_awaited())
         };
         for batch in self.schedule.unstored.poll_batches(now, is_complete) {
             // A closed batch's record is written at its closing.
@@ -68,7 +69,8 @@ impl Auditor {
             return;
         }
         tracked.gateways.insert(batch.get_gateway());
-        self.awaited_deals.remove(&deal.batch);
+        let linger_ms = get_linger_ms(now_ms - tracked.stage_start_ms);
+        self.deal_arrivals.record_arrival(now_ms, deal.batch, linger_ms);
         let result =
             ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));
         if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {

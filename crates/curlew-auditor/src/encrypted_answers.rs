@@ -39,10 +39,14 @@ impl Auditor {
             let ordering = tracked.ordering.as_ref().filter(|it| !it.context.witnesses.is_empty());
             ordering.zip(tracked.shares.as_ref())
         });
-        let held = Vec::from_iter(held);
-        let lanes = held.chunk_by(|(left, _), (right, _)| {
-            left.context.height == right.context.height
-                && left.assignment.lane_auditors == right.assignment.lane_auditors
+        // A key is released with its last batch, so members whose acceptances are late get another one.
+        let (late, timely): (Vec<_>, Vec<_>) =
+            held.partition(|(ordering, _)| self.acceptance_arrivals.is_late(ordering.batch.member));
+        let lanes = [&timely, &late].into_iter().flat_map(|held| {
+            held.chunk_by(|(left, _), (right, _)| {
+                left.context.height == right.context.height
+                    && left.assignment.lane_auditors == right.assignment.lane_auditors
+            })
         });
         for lane in lanes.flat_map(|lane| lane.chunks(MAX_REQUESTED_BATCH_COUNT)) {
             let witnesses = &lane[0].0.context.witnesses;

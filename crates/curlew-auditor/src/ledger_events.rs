@@ -11,7 +11,9 @@ use curlew_messages::witness::{get_witness_quorum, list_witnesses};
 use curlew_messages::{Draw, IndexSet, LaneDraws, NodeId};
 use curlew_rules::MemberId;
 
+use crate::arrivals::Origin;
 use crate::batch::TrackedBatch;
+use crate::schedule::GROUP_LINGER_MS;
 use crate::shares::{BlockContext, Ordering};
 use crate::{Auditor, StoreCommand};
 
@@ -33,7 +35,7 @@ impl Auditor {
             (None, LaneDraws::from_header(network, header, block.beacon()));
         for event in &block.result.events {
             if let Some((batch, acceptance)) = event.get_acceptance() {
-                self.apply_acceptance(batch, acceptance);
+                self.apply_acceptance(now_ms, batch, acceptance);
             }
             match event {
                 Event::Ordered(batch) => {
@@ -65,7 +67,9 @@ impl Auditor {
             }
         }
         self.mark_lost_batches(&block.result);
-        self.awaited_deals.retain(|batch| self.batches.contains_key(batch));
+        for arrivals in [&mut self.deal_arrivals, &mut self.acceptance_arrivals] {
+            arrivals.retain_batches(|batch| self.batches.contains_key(&batch));
+        }
         self.update_skip_limit();
         self.forward_block(followed, is_first || *follows_gap);
     }
@@ -88,7 +92,9 @@ impl Auditor {
         if !tracked.has_deal
             && assignment.committees.iter().any(|it| it.find_seat(self.id).is_some())
         {
-            self.awaited_deals.insert(batch.first_position);
+            let origin = Origin { member: batch.member, height: context.height };
+            self.deal_arrivals.await_batch(batch.first_position, origin);
+            self.acceptance_arrivals.await_batch(batch.first_position, origin);
         }
         tracked.ordering =
             Some(Ordering { batch: batch.clone(), assignment, context: context.clone() });
@@ -102,18 +108,29 @@ impl Auditor {
         self.follower.set_skip_limit(oldest.unwrap_or(u64::MAX));
     }
 
-    fn apply_acceptance(&mut self, batch: u64, acceptance: Acceptance) {
+    fn apply_acceptance(&mut self, now_ms: u64, batch: u64, acceptance: Acceptance) {
         let Some(tracked) = self.batches.get_mut(&batch) else { return };
         tracked.acceptance.take_if(|known| known.proof_root != acceptance.proof_root);
         // Receipts and a relayed event may be older or newer than the feed.
-        tracked.acceptance.get_or_insert(acceptance).indices |= acceptance.indices;
+        let accepted = &mut tracked.acceptance.get_or_insert(acceptance).indices;
+        *accepted |= acceptance.indices;
+        if let Some(Ordering { batch: ordered, .. }) = &tracked.ordering
+            && (*accepted | ordered.barred).len() == ordered.size()
+        {
+            self.acceptance_arrivals.record_arrival(now_ms, batch, GROUP_LINGER_MS);
+        }
         if !tracked.get_unanswered().is_empty() {
             self.schedule.unanswered.insert(batch);
         }
     }
 
     /// Treats the transactions that a quorum of their batch's witnesses has receipted as accepted.
-    pub(crate) fn handle_receipts(&mut self, witness: FirmId, receipts: Vec<(u64, Acceptance)>) {
+    pub(crate) fn handle_receipts(
+        &mut self,
+        now_ms: u64,
+        witness: FirmId,
+        receipts: Vec<(u64, Acceptance)>,
+    ) {
         for (batch, receipt @ Acceptance { proof_root, .. }) in receipts {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let witnesses = tracked.ordering.as_ref().map(|ordering| &ordering.context.witnesses);
@@ -126,7 +143,7 @@ impl Auditor {
             let matching = tracked.receipts.values().filter(|other| other.proof_root == proof_root);
             let indices = IndexSet::find_common(matching.map(|other| other.indices), quorum);
             if !indices.is_empty() {
-                self.apply_acceptance(batch, Acceptance { proof_root, indices });
+                self.apply_acceptance(now_ms, batch, Acceptance { proof_root, indices });
             }
         }
     }
@@ -153,6 +170,7 @@ impl Auditor {
     /// Verification takes a pairing, so a member gets at most one failed attempt for each own batch.
     pub(crate) fn handle_relayed_event(
         &mut self,
+        now_ms: u64,
         member: MemberId,
         sender: NodeId,
         certified: &CertifiedEvent,
@@ -167,7 +185,7 @@ impl Auditor {
             && tracked.acceptance.is_none_or(|it| !(acceptance.indices - it.indices).is_empty());
         let Some((_, verifier)) = self.follower.beacon_key().filter(|_| is_needed) else { return };
         match certified.verify(verifier) {
-            Ok(()) => self.apply_acceptance(batch, acceptance),
+            Ok(()) => self.apply_acceptance(now_ms, batch, acceptance),
             Err(_) => tracked.has_forged_relay = true,
         }
     }

@@ -15,6 +15,7 @@
 //! | the job runner | [`JobRunnerOutput`] | [`Auditor`] |
 
 mod answers;
+mod arrivals;
 mod batch;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
@@ -46,7 +47,8 @@ use curlew_messages::segment::SegmentReply;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
 
-use self::batch::{TrackedBatch, list_block_batches};
+use self::arrivals::Arrivals;
+use self::batch::{TrackedBatch, is_group_complete};
 use self::disk::DiskReporter;
 pub use self::job_queue::JobQueue;
 use self::maintenance::MaintenanceLink;
@@ -92,8 +94,10 @@ pub struct Auditor {
     batches: BTreeMap<u64, Box<TrackedBatch>>,
     /// Deals that arrived before their block, with its height.
     early_deals: BTreeMap<MemberId, VecDeque<(u64, Bytes)>>,
-    /// The batches in which the auditor has a seat, and whose deal has not arrived.
-    awaited_deals: BTreeSet<u64>,
+    /// The deals of the batches in which the auditor has a seat.
+    deal_arrivals: Arrivals,
+    /// The acceptances of all unbarred transactions of those batches.
+    acceptance_arrivals: Arrivals,
     schedule: Schedule,
     vote_relay: VoteRelay,
     tick_due_ms: u64,
@@ -128,7 +132,8 @@ impl Auditor {
             height: 0,
             is_suspended: false,
             early_deals: BTreeMap::new(),
-            awaited_deals: BTreeSet::new(),
+            deal_arrivals: Arrivals::default(),
+            acceptance_arrivals: Arrivals::default(),
             schedule: Schedule::default(),
             vote_relay: VoteRelay::default(),
             tick_due_ms: 0,
@@ -219,7 +224,7 @@ impl Auditor {
                 self.handle_key_releases(firm, releases);
             }
             (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
-                self.handle_receipts(firm, receipts);
+                self.handle_receipts(now_ms, firm, receipts);
             }
             (NodeId::Auditor(sender), Message::JobFragment(fragment)) => {
                 self.maintenance.inputs.push(MaintenanceInput::Fragment(sender, fragment));
@@ -244,7 +249,7 @@ impl Auditor {
                 self.handle_substitute_deal(member, &seats, &deal);
             }
             (NodeId::Gateway(member), Message::Acceptance(event)) => {
-                self.handle_relayed_event(member, sender, &event);
+                self.handle_relayed_event(now_ms, member, sender, &event);
             }
             (NodeId::Gateway(member), Message::BeaconKey(certificate)) => {
                 self.handle_relayed_beacon_key(member, certificate);
@@ -303,6 +308,8 @@ impl Auditor {
         }
         self.commit_timer.handle_timeout(now_ms);
         self.send_heartbeats(now_ms);
+        self.deal_arrivals.handle_timeout(now_ms);
+        self.acceptance_arrivals.handle_timeout(now_ms);
         self.store_deals(now);
         self.send_answers(now);
         self.send_disk_report(now_ms);
@@ -310,7 +317,9 @@ impl Auditor {
         let attested = self.schedule.attested.poll_batches(now, |_| false);
         self.send_attestations(now_ms, &attested);
         let is_evaluated = |group: &BTreeSet<u64>| {
-            list_block_batches(&self.batches, group).all(|it| it.get_unevaluated().is_empty())
+            is_group_complete(&self.batches, &self.acceptance_arrivals, group, |it| {
+                !it.get_unevaluated().is_empty()
+            })
         };
         if let Some(due) = self.schedule.poll_report(now, is_evaluated) {
             self.send_reports(now_ms, &due);

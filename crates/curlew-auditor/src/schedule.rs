@@ -8,9 +8,14 @@ use std::collections::BTreeSet;
 use curlew_follower::pacing::Now;
 
 /// The longest that a timely batch waits for the others of its lane.
-const GROUP_LINGER_MS: u64 = 20;
+pub(crate) const GROUP_LINGER_MS: u64 = 20;
 /// The longest that a delayed batch waits for them.
 const MAX_GROUP_LINGER_MS: u64 = 150;
+
+/// Returns the longest wait of a batch that took `delay_ms` to arrive.
+pub(crate) fn get_linger_ms(delay_ms: u64) -> u64 {
+    delay_ms.clamp(GROUP_LINGER_MS, MAX_GROUP_LINGER_MS)
+}
 
 /// Batches that wait for the other batches of their lane. They leave as soon as nothing more is
 /// expected, and at the latest after [`GROUP_LINGER_MS`] or the delay of the first.
@@ -42,8 +47,7 @@ impl BatchGroup {
         if self.batches.is_empty() {
             return BTreeSet::new();
         }
-        let linger_ms = self.delay_ms.clamp(GROUP_LINGER_MS, MAX_GROUP_LINGER_MS);
-        let due_ms = *self.due_ms.get_or_insert(now.time_ms + linger_ms);
+        let due_ms = *self.due_ms.get_or_insert(now.time_ms + get_linger_ms(self.delay_ms));
         if now.time_ms < due_ms && !is_complete(&self.batches) {
             return BTreeSet::new();
         }

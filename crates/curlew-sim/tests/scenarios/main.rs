@@ -24,6 +24,7 @@ mod hostile_peers;
 mod idempotency;
 mod lanes;
 mod late_deals;
+mod late_members;
 mod ledger;
 mod ledger_server;
 mod liveness;
