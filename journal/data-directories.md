@@ -27,6 +27,7 @@ None of the rejected ones was built.
   rows, need a statement too.
 - Any subdirectory used to count as data, which `.snapshot` on an empty volume would have satisfied.
 
-A directory that keeps `owner` and has lost `shares` still starts and is repaired: its volume is present, so nothing can return.
+A directory that keeps `owner` and has lost `shares` still starts and is repaired: its volume is present, so nothing can return. An empty `shares`
+or `shares/vault` can be a second mount point, and [is refused](bugs/0.4.0/empty-mount-point-of-shares.md).
 
 No timer or ledger state was added. Two files were: `disk-number`, and `node.disk` beside the key.

@@ -6,8 +6,10 @@
 //! accepts the disk. Each accepted disk gets the next number, and the node records beside its key
 //! which one it last ran on.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
@@ -27,6 +29,8 @@ const NUMBER_PREFIX: &str = "curlew-disk-1 ";
 const FIRST_NUMBERED_DATA_VERSION: u32 = 4;
 /// Each role of every release has one of these paths in its data directory.
 const STORE_PATHS: [&str; 3] = ["shares/identity", "consensus/identity", "index"];
+/// The directories of an auditor's archived shares, which its store never leaves empty.
+const SHARE_DIRECTORIES: [&str; 2] = ["shares", "shares/vault"];
 
 /// The `data_directory` of a node, and the files beside its key that describe it.
 pub struct DataDirectory<'a> {
@@ -44,7 +48,9 @@ impl<'a> DataDirectory<'a> {
     /// changes nothing, if the node would run on it anyway. It writes only to the data directory.
     pub fn accept_disk(&self) -> anyhow::Result<bool> {
         let accept = || {
-            let is_refused = !self.has_data()? || self.is_replaced()?;
+            let is_refused = !self.has_data()?
+                || self.is_replaced()?
+                || self.find_empty_mount_point()?.is_some();
             if is_refused {
                 let number = self.read_recorded_number()?.saturating_add(1);
                 self.write_disk_number(number)?;
@@ -56,10 +62,18 @@ impl<'a> DataDirectory<'a> {
 
     /// Creates the directory at the node's first start, and otherwise fails unless it has data.
     pub(crate) fn require_data(&self, network: &Network) -> anyhow::Result<()> {
+        let (path, remedy) = (self.config.data_directory.display(), self.format_remedy());
         if self.has_data().with_context(|| self.describe_failure())? {
+            if let Some(name) =
+                self.find_empty_mount_point().with_context(|| self.describe_failure())?
+            {
+                bail!(
+                    "{name} in data_directory {path} is empty. Mount its volume. If the disk is \
+                     lost, {remedy}"
+                );
+            }
             return Ok(());
         }
-        let (path, remedy) = (self.config.data_directory.display(), self.format_remedy());
         let first_start_path = self.get_first_start_path();
         ensure!(
             HistoryMarker::new(self.config, network).is_first_start()
@@ -90,7 +104,8 @@ impl<'a> DataDirectory<'a> {
         Ok(())
     }
 
-    /// Records that the node runs on the disk, which must be its own.
+    /// Records that the node runs on the disk, which must be its own. An auditor must have opened its
+    /// store, since an empty one is refused from then on.
     pub(crate) fn record_use(&self) -> io::Result<()> {
         let stored = read_number(&self.get_path(NUMBER_FILE_NAME))?;
         let number = stored.unwrap_or(0).max(self.read_recorded_number()?);
@@ -128,6 +143,28 @@ impl<'a> DataDirectory<'a> {
     fn is_replaced(&self) -> io::Result<bool> {
         let recorded = self.read_recorded_number()?;
         Ok(self.role == Role::Auditor && self.read_disk_number()?.is_some_and(|it| it < recorded))
+    }
+
+    /// Returns a directory of shares that looks like a volume that is not mounted, if the node has run on
+    /// the disk. A deleted directory was no mount point, so nothing can return, and the store is repaired.
+    fn find_empty_mount_point(&self) -> io::Result<Option<&'static str>> {
+        if self.role != Role::Auditor
+            || self.read_disk_number()? > Some(self.read_recorded_number()?)
+        {
+            return Ok(None);
+        }
+        let is_data = |name: &OsStr| name != "lost+found" && !name.as_bytes().starts_with(b".");
+        for name in SHARE_DIRECTORIES {
+            let path = self.get_path(name);
+            let is_empty = match ignore_missing(fs::read_dir(&path))? {
+                Some(mut entries) => !entries.any(|it| it.is_ok_and(|it| is_data(&it.file_name()))),
+                None => path.is_symlink(),
+            };
+            if is_empty {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
 
     /// Other entries, such as `lost+found` or `.snapshot`, are also on an empty volume.

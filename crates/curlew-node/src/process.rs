@@ -138,7 +138,10 @@ impl Identity {
                     write_durably(&path, encode_marker(&owner).as_bytes())?;
                 }
             }
-            disk.record_use()?;
+            // An auditor does so once it has opened its store.
+            if role != Role::Auditor {
+                disk.record_use()?;
+            }
             if stored.roster_id().version < self.network.roster_id().version {
                 store_roster(&self.network, directory)?;
             }

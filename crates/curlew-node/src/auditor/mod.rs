@@ -20,6 +20,7 @@ use self::store_thread::StoreThread;
 use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
 use crate::config::{AuditorConfig, Role};
+use crate::data_directory::DataDirectory;
 use crate::links::{relay_frame, send_frames, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
@@ -41,6 +42,8 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     identity.claim_data_directory(&config.node)?;
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
+    let disk = DataDirectory::new(&config.node, Role::Auditor);
+    disk.record_use().with_context(|| disk.describe_failure())?;
     log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();

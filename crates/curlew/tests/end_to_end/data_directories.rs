@@ -1,12 +1,12 @@
 //! When a node may start without its data.
 
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use curlew::cluster::{LocalCluster, Node, Topology};
-use curlew_faults::disk::clear_directory;
+use curlew_faults::disk::{clear_directory, copy_directory};
 
 use crate::harness::{BackgroundProcess, EXECUTABLE, Execution, TestCluster, wait_until};
 
@@ -92,6 +92,71 @@ fn node_without_its_volume_exits_and_creates_nothing() {
     let status = cluster.run_command("status").expect_json();
     let campaigns = status["campaigns"].as_array().unwrap();
     assert!(campaigns.iter().all(|it| !it.to_string().contains("loss")), "{campaigns:?}");
+}
+
+#[test]
+fn auditor_without_the_volume_of_its_store_exits() {
+    let cluster = start_cluster();
+    for name in ["shares", "shares/vault"] {
+        let node = stop_node(&cluster, "f01-a1");
+        let (mount_point, volume) = (node.data_directory().join(name), cluster.get_path("volume"));
+        fs::rename(&mount_point, &volume).unwrap();
+        symlink(cluster.get_path("unmounted"), &mount_point).unwrap();
+        check_missing_data_error(start_node(&cluster, &node, ""), &node);
+        fs::remove_file(&mount_point).unwrap();
+        for subdirectory in ["", "lost+found", ".snapshot"] {
+            fs::create_dir(mount_point.join(subdirectory)).unwrap();
+            check_missing_data_error(start_node(&cluster, &node, ""), &node);
+        }
+        fs::remove_dir_all(&mount_point).unwrap();
+        fs::rename(&volume, &mount_point).unwrap();
+        start_node(&cluster, &node, "").expect_success();
+
+        stop_node(&cluster, &node.name);
+        clear_directory(&mount_point).unwrap();
+        start_node(&cluster, &node, "--disk-lost").expect_success();
+        wait_for_holders(&cluster);
+    }
+}
+
+/// The rows that are repaired onto the copy have one holder fewer once the volume is back.
+#[test]
+#[should_panic(expected = "the auditor runs on both the copy and the volume")]
+fn known_issue_auditor_runs_on_only_one_of_a_volume_and_its_earlier_copy() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    let (directory, copy) = (node.data_directory(), cluster.get_path("copy"));
+    copy_directory(&directory, &copy).unwrap();
+    start_node(&cluster, &node, "").expect_success();
+    let swap_disks = || {
+        stop_node(&cluster, &node.name);
+        fs::rename(&directory, cluster.get_path("swap")).unwrap();
+        fs::rename(&copy, &directory).unwrap();
+        fs::rename(cluster.get_path("swap"), &copy).unwrap();
+        start_node(&cluster, &node, "");
+        node.pid_file().read_pid().unwrap().is_some()
+    };
+    assert!(!(swap_disks() && swap_disks()), "the auditor runs on both the copy and the volume");
+}
+
+#[test]
+#[should_panic(expected = "the auditor runs without its volume")]
+fn known_issue_unused_statement_of_a_loss_ends_with_a_start_on_the_volume() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    let directory = node.data_directory();
+    let [volume, mount_point] = ["volume", "mount-point"].map(|it| cluster.get_path(it));
+    fs::rename(&directory, &volume).unwrap();
+    accept_disk(&cluster, &node).expect_success();
+    fs::rename(&directory, &mount_point).unwrap();
+    fs::rename(&volume, &directory).unwrap();
+    start_node(&cluster, &node, "").expect_success();
+
+    stop_node(&cluster, &node.name);
+    fs::rename(&directory, &volume).unwrap();
+    fs::rename(&mount_point, &directory).unwrap();
+    start_node(&cluster, &node, "");
+    assert_eq!(node.pid_file().read_pid().unwrap(), None, "the auditor runs without its volume");
 }
 
 #[test]
