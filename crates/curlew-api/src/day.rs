@@ -64,7 +64,8 @@ pub struct DailyVerdicts {
     #[schema(value_type = String, example = "EUR")]
     pub currency: Currency,
     /// Whether the total sent to every counterparty is at most the daily limit. In the report of a day it is
-    /// `stale` in place of `pass` while the group has a payment of over 60 s after `last_position`.
+    /// `stale` in place of `pass` while the group has a payment of over 60 s after `last_position`,
+    /// or a policy of over 60 s follows `policy_version`.
     pub daily_exposure: Verdict,
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is pending until the day is closed.

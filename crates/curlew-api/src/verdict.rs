@@ -24,7 +24,7 @@ pub enum Verdict {
     /// reply to rule out that another gateway process has served one, which remains valid. This is not final.
     Unknown,
     /// Only for `daily_exposure` in the report of a day: no checkpoint has found a breach, but the group may
-    /// have a payment of over 60 s that none covers. This is no pass, and not final.
+    /// have a payment or policy of over 60 s that none covers. This is no pass, and not final.
     Stale,
 }
 

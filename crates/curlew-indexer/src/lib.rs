@@ -38,7 +38,7 @@ pub use self::days::IndexedVerdict;
 pub use self::groups::GroupRow;
 pub use self::import::Import;
 pub use self::index_writer::{Change, IndexWriter};
-pub use self::payment_ages::{PaymentAges, PositionLog};
+pub use self::payment_ages::{LedgerEnd, PaymentAges, PositionLog};
 pub use self::session::SessionId;
 pub use self::stored_acceptances::StoredAcceptances;
 pub use self::stored_votes::StoredVotes;

@@ -1,4 +1,4 @@
-//! How long ago a position was ordered. Ledger time stands still in a stall, so it cannot tell.
+//! How long ago a position was ordered, or a policy adopted. Ledger time stands still in a stall, so it cannot tell.
 
 use std::collections::VecDeque;
 use std::time::SystemTime;
@@ -12,14 +12,28 @@ const TOLERANCE_SECONDS: u64 = 5;
 /// The age from which a payment must be in a daily verdict, so that none of 60 s goes unnoticed.
 const OVERDUE_AGE_SECONDS: u64 = 60 - TOLERANCE_SECONDS;
 
-/// What a reader knows about the ages of all positions at one instant.
+/// How far the ledger has come in the two inputs of `daily_exposure`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerEnd {
+    /// The first position that is not ordered.
+    pub next_position: u64,
+    /// The version of the policy in force, or 0.
+    pub policy_version: u64,
+}
+
+impl LedgerEnd {
+    const MIN: Self = Self { next_position: 0, policy_version: 0 };
+    const MAX: Self = Self { next_position: u64::MAX, policy_version: u64::MAX };
+}
+
+/// What a reader knows about the ages of all positions and policies at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PaymentAges {
-    /// The reader has had the positions below this one for [`OVERDUE_AGE_SECONDS`].
-    overdue_end: u64,
-    /// The positions from this one on did not exist that long ago.
-    recent_start: u64,
-    /// The reader's wall clock, which decides for the positions between the two.
+    /// The reader has had everything up to this end for [`OVERDUE_AGE_SECONDS`].
+    overdue_end: LedgerEnd,
+    /// Nothing beyond this end existed that long ago.
+    recent_start: LedgerEnd,
+    /// The reader's wall clock, which decides for everything between the two.
     wall_time: WallTime,
     /// Whether the reader has every overdue position.
     pub(crate) is_complete: bool,
@@ -31,7 +45,8 @@ impl PaymentAges {
     pub fn from_wall_clock(now: SystemTime, is_current: bool) -> Self {
         let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let wall_time = WallTime(seconds);
-        Self { overdue_end: 0, recent_start: u64::MAX, wall_time, is_complete: is_current }
+        let (overdue_end, recent_start) = (LedgerEnd::MIN, LedgerEnd::MAX);
+        Self { overdue_end, recent_start, wall_time, is_complete: is_current }
     }
 
     /// Whether `batch` may be overdue. One without a time, or from the wall clock's future, has no known age.
@@ -39,11 +54,24 @@ impl PaymentAges {
         self.is_position_overdue(batch.first_position, batch.time)
     }
 
+    /// Whether the policy `version`, which was adopted at `time`, may be overdue.
+    pub(crate) fn is_policy_overdue(&self, version: u64, time: Option<WallTime>) -> bool {
+        self.is_overdue_within(|end| version <= end.policy_version, time)
+    }
+
     fn is_position_overdue(&self, position: u64, time: Option<WallTime>) -> bool {
+        self.is_overdue_within(|end| position < end.next_position, time)
+    }
+
+    fn is_overdue_within(
+        &self,
+        is_within: impl Fn(LedgerEnd) -> bool,
+        time: Option<WallTime>,
+    ) -> bool {
         let now = self.wall_time.0;
         let recent_times = (now + 1).saturating_sub(OVERDUE_AGE_SECONDS)..=now + TOLERANCE_SECONDS;
-        position < self.overdue_end
-            || position < self.recent_start && time.is_none_or(|it| !recent_times.contains(&it.0))
+        is_within(self.overdue_end)
+            || is_within(self.recent_start) && time.is_none_or(|it| !recent_times.contains(&it.0))
     }
 }
 
@@ -57,17 +85,16 @@ pub struct PositionLog {
 #[derive(Clone, Copy)]
 struct Observation {
     time_seconds: u64,
-    next_position: u64,
+    end: LedgerEnd,
     is_current: bool,
 }
 
 impl PositionLog {
-    /// Records that the reader has the positions below `next_position`. If `is_current`, the ledger had no
-    /// others at `now_ms`.
-    pub fn record_position(&mut self, now_ms: u64, next_position: u64, is_current: bool) {
+    /// Records that the reader has the ledger up to `end`. If `is_current`, the ledger had no more at `now_ms`.
+    pub fn record_position(&mut self, now_ms: u64, end: LedgerEnd, is_current: bool) {
         let time_seconds = now_ms / 1000;
         if self.observations.back().is_none_or(|last| last.time_seconds < time_seconds) {
-            self.observations.push_back(Observation { time_seconds, next_position, is_current });
+            self.observations.push_back(Observation { time_seconds, end, is_current });
         }
         self.observations.drain(..self.count_overdue(now_ms).saturating_sub(1));
     }
@@ -78,8 +105,8 @@ impl PositionLog {
         let overdue = self.observations.range(..count).next_back();
         let recent = self.observations.range(count..).find(|it| it.is_current);
         PaymentAges {
-            overdue_end: overdue.map_or(ages.overdue_end, |it| it.next_position),
-            recent_start: recent.map_or(ages.recent_start, |it| it.next_position),
+            overdue_end: overdue.map_or(ages.overdue_end, |it| it.end),
+            recent_start: recent.map_or(ages.recent_start, |it| it.end),
             is_complete: ages.is_complete || recent.is_some(),
             ..ages
         }
@@ -99,6 +126,10 @@ mod tests {
 
     const START: u64 = 1_800_000_000;
 
+    fn create_end(next_position: u64) -> LedgerEnd {
+        LedgerEnd { next_position, policy_version: 1 }
+    }
+
     fn read_wall_clock(seconds: u64) -> PaymentAges {
         PaymentAges::from_wall_clock(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds), false)
     }
@@ -114,7 +145,8 @@ mod tests {
     #[test]
     fn observed_position_has_its_age_whatever_the_wall_clock_shows() {
         let mut log = PositionLog::default();
-        (0..=100).for_each(|seconds| log.record_position(1000 * seconds, seconds + 1, true));
+        (0..=100)
+            .for_each(|seconds| log.record_position(1000 * seconds, create_end(seconds + 1), true));
         assert_eq!(log.observations.len(), 56);
         for position in [45, 47] {
             for wall_seconds in [0, START + position, START + 100, 2 * START] {
@@ -129,7 +161,7 @@ mod tests {
     fn reader_without_a_recent_proof_may_lack_overdue_positions() {
         let mut log = PositionLog::default();
         for seconds in 0..60 {
-            log.record_position(1000 * seconds, 1, seconds == 1);
+            log.record_position(1000 * seconds, create_end(1), seconds == 1);
             let ages = log.refine_ages(1000 * seconds, read_wall_clock(START));
             assert_eq!(ages.is_complete, (1..56).contains(&seconds), "at {seconds} s");
         }

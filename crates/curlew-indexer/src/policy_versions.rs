@@ -18,6 +18,11 @@ pub(crate) fn build_row(adoption: &PolicyAdoption) -> Row {
     (Table::Progress, build_key(adoption.policy.version), adoption.to_stored())
 }
 
+/// Returns the adoption of `version`, which earlier releases did not record.
+pub(crate) fn find_adoption(index: &Index, version: u64) -> io::Result<Option<PolicyAdoption>> {
+    index.get_row(Table::Progress, &build_key(version))
+}
+
 /// Returns every version up to the one in force, oldest first.
 pub fn list_policy_versions(index: &Index, network: &Network) -> io::Result<Vec<PolicyVersion>> {
     let list_approvers = |adoption: &PolicyAdoption| {
@@ -26,7 +31,7 @@ pub fn list_policy_versions(index: &Index, network: &Network) -> io::Result<Vec<
     };
     let mut versions = Vec::new();
     for version in 1..=index.get_cursor()?.policy_version {
-        let adoption = index.get_row::<PolicyAdoption>(Table::Progress, &build_key(version))?;
+        let adoption = find_adoption(index, version)?;
         let policy = match &adoption {
             Some(adoption) => Some(adoption.policy),
             None => index.find_policy(version)?.filter(|policy| policy.version == version),

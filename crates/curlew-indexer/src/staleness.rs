@@ -1,4 +1,4 @@
-//! The groups with an overdue payment that no `daily_exposure` verdict covers.
+//! The groups with an overdue payment or policy that no `daily_exposure` verdict covers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -10,6 +10,7 @@ use curlew_rules::{Account, Outcome, SettlementDate};
 
 use crate::index::{BatchRecord, Index};
 use crate::listing::{ArchivedTerms, merge_ranges};
+use crate::policy_versions::find_adoption;
 use crate::{IndexedVerdict, PaymentAges};
 
 /// The most overdue batches that are read for one date. With more, all its passes are stale.
@@ -96,10 +97,25 @@ impl<'a> Checker<'a> {
             {
                 stale_accounts.extend(verdicts.keys());
             }
+            for (&account, verdict) in &verdicts {
+                if self.has_overdue_successor(verdict.policy_version)? {
+                    stale_accounts.insert(account);
+                }
+            }
             stale_accounts
                 .retain(|account| verdicts.get(account).is_none_or(|it| it.verdict.exposure));
         }
         Ok(CheckedDay { status, verdicts, stale_accounts })
+    }
+
+    /// Whether the policy after `policy_version`, which can have lower limits, is overdue. The index lacks
+    /// the policy that a date keeps from its cut-off on, so any later one counts until its totals are fixed.
+    fn has_overdue_successor(&self, policy_version: u64) -> io::Result<bool> {
+        if policy_version >= self.policy_version {
+            return Ok(false);
+        }
+        let time = find_adoption(self.index, policy_version + 1)?.and_then(|it| it.time);
+        Ok(self.ages.is_policy_overdue(policy_version + 1, time))
     }
 
     /// A checkpoint that judges a date judges each of its groups that has changed. It skips the dates

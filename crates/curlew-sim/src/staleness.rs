@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use curlew_api::{DayReport, Verdict};
 use curlew_history::VERDICT_TIMEOUT_MS;
 use curlew_indexer::day_reports::read_report;
-use curlew_indexer::{PaymentAges, PositionLog};
+use curlew_indexer::{LedgerEnd, PaymentAges, PositionLog};
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{MemberId, Outcome, SettlementDate, TransactionKind};
@@ -62,10 +62,13 @@ impl Simulation {
     pub(crate) fn check_staleness(&mut self) {
         let now_ms = self.now_ms();
         for member in Vec::from_iter(self.list_members()) {
-            let next_position = self.get_gateway(member).map(|it| it.next_position());
+            let end = self.get_gateway(member).map(|it| LedgerEnd {
+                next_position: it.next_position(),
+                policy_version: it.get_loaded_policy().map_or(0, |policy| policy.id.version),
+            });
             let (is_current, logs) =
                 (self.has_ledger_end(member), &mut self.monitor.staleness.position_logs);
-            match next_position {
+            match end {
                 Some(it) => logs.entry(member).or_default().record_position(now_ms, it, is_current),
                 None => drop(logs.remove(&member)),
             }

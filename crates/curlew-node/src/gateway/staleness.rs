@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use curlew_api::StaleDay;
 use curlew_http::RecencyQuery;
 use curlew_indexer::staleness::list_stale_days;
-use curlew_indexer::{PaymentAges, PositionLog};
+use curlew_indexer::{LedgerEnd, PaymentAges, PositionLog};
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -70,9 +70,15 @@ pub(super) async fn observe_positions(backend: Backend) {
     loop {
         let query_ms = backend.staleness.now_ms();
         let is_current = backend.prove_recency(RecencyQuery::Periodic).await.is_ok();
-        let time_ms = if is_current { query_ms } else { backend.staleness.now_ms() };
         let next_position = *backend.driver.next_position.borrow();
-        backend.staleness.positions.lock().record_position(time_ms, next_position, is_current);
+        let version = backend.call_driver(|driver| {
+            Ok(driver.gateway.get_loaded_policy().map_or(0, |it| it.id.version))
+        });
+        if let Ok(policy_version) = version.await {
+            let end = LedgerEnd { next_position, policy_version };
+            let time_ms = if is_current { query_ms } else { backend.staleness.now_ms() };
+            backend.staleness.positions.lock().record_position(time_ms, end, is_current);
+        }
         sleep(UPDATE_INTERVAL / 2).await;
     }
 }

@@ -113,7 +113,7 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
             if stale_count > 0 {
                 print_notice!(
                     "warning: daily_exposure is stale in {stale_count} of {} rows: no checkpoint covers a \
-                     payment of over a minute, so a breach may not show. \"curlew status\" has the cause.",
+                     payment or policy of over a minute, so a breach may not show. \"curlew status\" has the cause.",
                     report.verdicts.len()
                 );
             }

@@ -126,6 +126,33 @@ fn checkpoint_under_another_policy_covers_no_payment_of_a_date_that_it_skips() {
     assert!(is_judged(&harness));
 }
 
+#[test]
+fn pass_is_stale_once_a_later_policy_is_overdue() {
+    let mut harness = Harness::start(create_config(1, 10));
+    harness.simulation.attest_time(WallTime::from_date(DATE, 0));
+    harness.pay([(GROUP, 1, DAILY_LIMIT), (get_group(1), 0, 1)]);
+    harness.run_checkpoint();
+    harness.run_for(60_000);
+    let auditors = Vec::from_iter(harness.simulation.network().auditors());
+    let outage = crash_auditors(&mut harness.simulation, &auditors);
+    harness.set_policy(create_policy(harness.count_members(), &[EUR], DAILY_LIMIT - 1));
+    let adoption_time = harness.simulation.get_status().days.estimated_time.unwrap();
+    for (offset_seconds, expected) in [(0, 0), (45, 0), (60, 1)] {
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(adoption_time.0 + offset_seconds);
+        let ages = PaymentAges::from_wall_clock(now, true);
+        let days = list_stale_days(&harness.simulation.get_index(READER), ages).unwrap();
+        assert_eq!(days.len(), expected, "after {offset_seconds} s");
+    }
+    harness.run_for(45_000);
+    assert_eq!(read_exposures(&harness, DATE), [Pass, Pass]);
+    // The first policy that no checkpoint covers decides.
+    harness.set_policy(create_policy(harness.count_members(), &[EUR], DAILY_LIMIT - 2));
+    harness.run_for(15_000);
+    assert_eq!(read_exposures(&harness, DATE), [Stale, Stale]);
+    harness.simulation.end_fault(outage);
+    harness.wait_until(|it| read_exposures(it, DATE) == [Fail, Pass]);
+}
+
 /// Runs [`follow_breach`] while 11 auditors share one core.
 fn follow_breach_on_one_core(time_slice_ms: u64) -> bool {
     let mut harness =
