@@ -39,3 +39,23 @@ changes and 278 ms without.
 
 The archiver's largest remaining parts are the zeroing of new pages, SHA-256 of the blobs and again of the file, Ed25519, and
 two draws of each committee.
+
+## Decoding on arrival
+
+The archiver now decodes a block's entries when it replays the block, instead of at the segment's end. It then has the parsed result,
+and the executor has just verified the reports. The signature cache became a direct-mapped table of keyed 128-bit tags without a
+lock, so the archiver can use it, and it shrank from at least 8 MB to 1 MB.
+
+| build | archivers | witnesses |
+| --- | --- | --- |
+| before | 32.6 | 42.1 |
+| after | 21.9 | 38.5 |
+
+These are µs for each payment at all 12 nodes, from the threads' `schedstat`, for 140,000 payments offered at 10,000/s, which make one
+full segment. Each is one run without LTO at a load average of 180. Both were saturated, so they had few blocks and reports, and the
+second had the longer backlog. The two changes were not measured separately. The archivers are 3.6 times above the goal of 6 µs.
+
+The export, the draws, the choice of votes, the hashes and the compression still run at the segment's end, at all nodes together.
+
+Decompressed public keys are not cached. At 580 payments a second all decompression at ledger nodes is 2.2% of the network's CPU, and
+at most half of that is keys. `ed25519-zebra` takes only compressed keys for a batch, so the cache needs a batch equation of our own.

@@ -213,7 +213,7 @@ impl Archiver {
             None => SegmentBuilder::open(self.latest, self.store.clone())?,
         };
         while builder.get_next_height() <= source.get_height() {
-            let Some(last) = builder.add_block(source)? else { continue };
+            let Some(last) = builder.add_block(source, &mut self.block_cache)? else { continue };
             let file = builder.finish(source, &mut self.block_cache, &last)?;
             debug_assert!(is_valid_file(file.clone(), &source.get_network()));
             // A file from before a restart may already have endorsements.

@@ -1,5 +1,6 @@
-//! Decodes each block once, and caches the parts that later segments need.
+//! Decodes each block once, when it arrives, and caches the parts that segments need.
 //!
+//! The executor has just verified the block's signatures, so they are in the signature cache.
 //! At high rates a batch settles several segments after the one that ordered it, so each block has
 //! records and votes for several segments.
 
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use curlew_crypto::SignedDigest;
 use curlew_indexer::index::BatchRecord;
-use curlew_messages::block::{Batch, Event};
+use curlew_messages::block::{Batch, BlockResult, Event};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::evidence::extract_records;
 use curlew_messages::{Network, codec};
@@ -17,7 +18,7 @@ use curlew_messages::{Network, codec};
 use crate::builder::{BlockSource, read_block, read_entries};
 use crate::votes::EntryVotes;
 
-/// The capacity of the cache. A block that does not fit is read again.
+/// The capacity of the cache, which one block may exceed. A block that does not fit is read again.
 const MAX_CACHED_BYTES: usize = 256 << 20;
 
 /// A batch with its records.
@@ -34,20 +35,20 @@ pub(crate) struct DecodedBlock {
 }
 
 impl DecodedBlock {
-    fn read(source: &dyn BlockSource, network: &Network, height: u64) -> io::Result<Self> {
-        let entries = read_entries(source, height)?;
+    fn read(source: &dyn BlockSource, network: &Network, result: &BlockResult) -> io::Result<Self> {
+        let entries = read_entries(source, result.header.height)?;
         let (mut batches, mut submissions) = (Vec::new(), BTreeSet::new());
-        for event in read_block(source, height)?.1.result.events {
+        for event in &result.events {
             let Event::Ordered(batch) = event else { continue };
             submissions.extend(batch.parts.iter().map(|part| part.entry_index));
-            let records = extract_records(&batch, &entries);
-            batches.extend(records.map(|records| Arc::new(OrderedBatch { batch, records })));
+            let records = extract_records(batch, &entries);
+            let ordered = records.map(|records| OrderedBatch { batch: batch.clone(), records });
+            batches.extend(ordered.map(Arc::new));
         }
         let others = (0..).zip(&entries).filter(|(index, _)| !submissions.contains(index));
         let (mut reports, claims): (Vec<_>, Vec<_>) =
             others.filter_map(|(_, bytes)| decode_report(network, bytes)).unzip();
-        // The signature cache has a lock, which this thread's low priority would make others wait for.
-        let mut validities = SignedDigest::verify_all(&claims).into_iter();
+        let mut validities = SignedDigest::verify_all_cached(&claims).into_iter();
         reports.retain(|_| validities.next() == Some(true));
         Ok(Self { batches, reports })
     }
@@ -92,11 +93,12 @@ fn decode_report(network: &Network, bytes: &[u8]) -> Option<(EntryVotes, SignedD
     }
 }
 
-/// The parts of blocks that concern unsettled batches. A hit and a miss give the same segment.
+/// The blocks of the next segment, and the parts of earlier ones that concern unsettled batches. A hit
+/// and a miss give the same segment.
 #[derive(Default)]
 pub(crate) struct BlockCache {
     /// The roster under which the cached reports were verified.
-    roster_version: u32,
+    network: Option<Arc<Network>>,
     /// The first positions of the batches that later segments settle.
     unsettled_batches: BTreeSet<u64>,
     /// The blocks with their events.
@@ -106,12 +108,39 @@ pub(crate) struct BlockCache {
 }
 
 impl BlockCache {
-    /// Prepares for a segment that ends at the roster of `network` and the state of `batches`.
-    pub(crate) fn start_segment(&mut self, network: &Network, batches: &[BatchRecord]) {
-        let roster_version = network.roster_id().version;
-        if roster_version != self.roster_version {
-            *self = Self { roster_version, ..Self::default() };
+    /// Returns the network at `roster_version`, and empties the cache if that version is new to it.
+    pub(crate) fn select_network(
+        &mut self,
+        source: &dyn BlockSource,
+        roster_version: u32,
+    ) -> Option<Arc<Network>> {
+        if self.network.as_ref().is_none_or(|it| it.roster_id().version != roster_version) {
+            let network = source.get_network().to_version(roster_version).map(Arc::new);
+            *self = Self { network, ..Self::default() };
         }
+        self.network.clone()
+    }
+
+    /// Decodes the block of `result` if it may have records or votes, and the cache has room. A failure
+    /// leaves the block to [`Self::visit_block`], which reports it.
+    pub(crate) fn prefetch_block(&mut self, source: &dyn BlockSource, result: &BlockResult) {
+        let height = result.header.height;
+        let is_needed = |event: &Event| {
+            matches!(event, Event::Ordered(_) | Event::Accepted { .. } | Event::Voted { .. })
+        };
+        if result.events.iter().any(is_needed)
+            && let Some(network) = self.select_network(source, result.header.roster.version)
+            && self.byte_count < MAX_CACHED_BYTES
+            && !self.blocks.contains_key(&height)
+            && let Ok(block) = DecodedBlock::read(source, &network, result)
+        {
+            self.byte_count += block.count_bytes();
+            self.blocks.insert(height, block);
+        }
+    }
+
+    /// Prepares for a segment that ends at the state of `batches`.
+    pub(crate) fn start_segment(&mut self, batches: &[BatchRecord]) {
         let unsettled = batches.iter().filter(|batch| !batch.is_settled());
         self.unsettled_batches = unsettled.clone().map(|batch| batch.first_position).collect();
         self.unsettled_heights = unsettled.flat_map(|batch| &batch.heights).copied().collect();
@@ -127,7 +156,8 @@ impl BlockCache {
         visit: impl FnOnce(&DecodedBlock),
     ) -> io::Result<()> {
         let cached = self.blocks.remove(&height).inspect(|it| self.byte_count -= it.count_bytes());
-        let block = cached.map_or_else(|| DecodedBlock::read(source, network, height), Ok)?;
+        let read = || DecodedBlock::read(source, network, &read_block(source, height)?.1.result);
+        let block = cached.map_or_else(read, Ok)?;
         visit(&block);
         self.insert_block(height, block);
         Ok(())

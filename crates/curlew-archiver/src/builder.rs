@@ -118,12 +118,17 @@ impl SegmentBuilder {
     }
 
     /// Adds the next block, and returns its header if it is the last of the segment.
-    pub(crate) fn add_block(&mut self, source: &dyn BlockSource) -> io::Result<Option<Header>> {
+    pub(crate) fn add_block(
+        &mut self,
+        source: &dyn BlockSource,
+        block_cache: &mut BlockCache,
+    ) -> io::Result<Option<Header>> {
         let height = self.get_next_height();
         let (signed, block) = read_block(source, height)?;
         let header = &block.result.header;
         let new_policy = header.policy.filter(|it| it.version != self.replay.policy_version());
         self.replay.apply_block(&block)?;
+        block_cache.prefetch_block(source, &block.result);
         if let Some(version) = new_policy.map(|policy| policy.version) {
             let content = source.read_policy(version);
             let content =
@@ -169,7 +174,7 @@ impl SegmentBuilder {
         block_cache: &mut BlockCache,
         last: &Header,
     ) -> io::Result<SegmentFile> {
-        let network = source.get_network().to_version(last.roster.version);
+        let network = block_cache.select_network(source, last.roster.version);
         let network = network.ok_or_else(|| create_absence_error("the roster".into()))?;
         let (index, (_, first_position)) = (self.index, self.get_start());
         let mut batches = self.replay.export(&network, last.next_position, &mut self.writer)?;
@@ -182,7 +187,7 @@ impl SegmentBuilder {
         self.reaudit_jobs
             .retain(|_, start_height| last.height - *start_height < MAX_JOB_BLOCK_COUNT);
         max_floor.height = self.reaudit_jobs.values().copied().fold(max_floor.height, u64::min);
-        block_cache.start_segment(&network, &batches);
+        block_cache.start_segment(&batches);
         batches.retain(|batch| batch.is_settled() || batch.first_position >= first_position);
         let settlement =
             Settlement::collect(source, block_cache, &network, batches, first_position)?;

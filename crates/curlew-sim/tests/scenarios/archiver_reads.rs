@@ -69,6 +69,9 @@ fn archiver_reads_a_block_once_when_its_batch_settles_in_a_later_segment() {
             store.set_latest_segment(Some((height, *segment)));
         }
         while archiver.advance(0, &source) {}
+        if height == simulation.batches()[&position].height {
+            assert!(source.read_heights.borrow().contains(&height), "it is read on arrival");
+        }
     }
     let (_, served) = store.get_served_segment().unwrap();
     assert!(served.header.max_floor.position > position);
