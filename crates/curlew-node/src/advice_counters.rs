@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use curlew_disk::{Disk, ReadableFile, SystemDisk, WritableFile};
@@ -19,8 +19,8 @@ use tracing::warn;
 
 /// Further requests are dropped.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
-/// Gateways send counters all the time, so this bounds the rate of syncs.
-const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// Gateways send their counters at the same times, so those that follow the first so closely share its sync.
+const SYNC_DELAY: Duration = Duration::from_millis(20);
 /// It divides a sector, so that a power loss tears no slot.
 const SLOT_BYTES: usize = 64;
 
@@ -38,7 +38,7 @@ pub(crate) fn start_counter_store(
     let (sender, requests) = mpsc::sync_channel::<SwapRequest>(MAX_QUEUED_REQUEST_COUNT);
     std::thread::Builder::new().name("advice-counters".into()).spawn(move || {
         while let Ok(first) = requests.recv() {
-            let start = Instant::now();
+            std::thread::sleep(SYNC_DELAY);
             let waiting = requests.try_iter().take(MAX_QUEUED_REQUEST_COUNT);
             match file.swap_counters([first].into_iter().chain(waiting)) {
                 Ok(replies) => {
@@ -48,7 +48,6 @@ pub(crate) fn start_counter_store(
                 }
                 Err(error) => warn!(?path, %error, "cannot store an advice counter"),
             }
-            std::thread::sleep(MIN_SYNC_INTERVAL.saturating_sub(start.elapsed()));
         }
     })?;
     Ok(sender)

@@ -1,7 +1,7 @@
 //! What the three processes share: their identity, data directory, clock and shutdown.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
@@ -175,19 +175,30 @@ pub(crate) fn lower_thread_priority(priority: ThreadPriority) {
 
 /// The monotonic time that the state machines run on.
 #[derive(Clone, Copy)]
-pub(crate) struct Clock(Instant);
+pub(crate) struct Clock {
+    start: Instant,
+    /// The wall clock's reading at `start`.
+    start_unix_ms: u64,
+}
 
 impl Clock {
     pub(crate) fn start() -> Self {
-        Self(Instant::now())
+        let start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { start: Instant::now(), start_unix_ms }
     }
 
     pub(crate) fn now_ms(self) -> u64 {
-        self.0.elapsed().as_millis() as u64
+        self.start.elapsed().as_millis() as u64
+    }
+
+    /// Returns the first tick after `now_ms` of a timer with `interval_ms`, whose phase is the wall clock's
+    /// at the start. Periodic messages of all processes then reach a node together, and share a wake-up.
+    pub(crate) fn get_next_tick_ms(self, now_ms: u64, interval_ms: u64) -> u64 {
+        now_ms + interval_ms - (self.start_unix_ms + now_ms) % interval_ms
     }
 
     pub(crate) async fn sleep_until(self, time_ms: u64) {
-        tokio::time::sleep_until(self.0 + Duration::from_millis(time_ms)).await;
+        tokio::time::sleep_until(self.start + Duration::from_millis(time_ms)).await;
     }
 }
 
@@ -212,6 +223,16 @@ mod tests {
     use rustix::process::{Signal, getpid, kill_process};
 
     use super::*;
+
+    #[test]
+    fn ticks_of_clocks_with_different_starts_coincide() {
+        for start_unix_ms in [1000, 1001, 1249] {
+            let clock = Clock { start_unix_ms, ..Clock::start() };
+            let first_ms = clock.get_next_tick_ms(0, 250);
+            let ticks_ms = [first_ms, clock.get_next_tick_ms(first_ms, 250)];
+            assert_eq!(ticks_ms.map(|tick_ms| start_unix_ms + tick_ms), [1250, 1500]);
+        }
+    }
 
     #[test]
     fn signal_between_two_waits_ends_the_second() {

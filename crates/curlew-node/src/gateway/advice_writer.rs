@@ -14,15 +14,17 @@ use curlew_ledger_client::{CounterGroup, LedgerClient};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::advice_log::{AdviceLog, StoredCounters};
 use super::driver::{Driver, DriverHandle};
 use super::storage::Storage;
+use crate::process::Clock;
 
-/// An acceptance waits for the next counter. See journal/bugs/0.3.0/reverted-advice-log.md.
-const COUNTER_INTERVAL: Duration = Duration::from_millis(100);
+/// An acceptance waits for the next counter. It divides the interval of the periodic read barrier, whose
+/// messages thus travel with a counter. See journal/idle-cost.md.
+const COUNTER_INTERVAL_MS: u64 = 250;
 /// More than are sent within the timeout of one.
 const MAX_PENDING_COUNTER_COUNT: usize = 64;
 /// One of several processes abstains while a write has taken this long, so that the others decide.
@@ -96,9 +98,12 @@ async fn send_counters(
     ledger: &LedgerClient,
     sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
-    let (mut ticks, mut last_count) = (interval(COUNTER_INTERVAL), 0);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let swaps = stream::poll_fn(|context| ticks.poll_tick(context).map(Some)).map(|_| {
+    let (clock, mut last_count) = (Clock::start(), 0);
+    let ticks = stream::unfold(0, move |due_ms| async move {
+        clock.sleep_until(due_ms).await;
+        Some(((), clock.get_next_tick_ms(clock.now_ms(), COUNTER_INTERVAL_MS)))
+    });
+    let swaps = ticks.map(|()| {
         let count = log.get_write_count();
         let previous_count = std::mem::replace(&mut last_count, count);
         async move {

@@ -195,7 +195,7 @@ impl Driver {
             }
             let now_ms = self.clock.now_ms();
             if now_ms >= query_due_ms {
-                query_due_ms = now_ms + QUERY_INTERVAL_MS;
+                query_due_ms = self.clock.get_next_tick_ms(now_ms, QUERY_INTERVAL_MS);
                 self.gateway.read_barrier_mut().request_query();
             }
             self.gateway.handle_timeout(now_ms)?;

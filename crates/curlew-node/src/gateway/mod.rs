@@ -44,6 +44,7 @@ use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -157,13 +158,15 @@ async fn serve_gateway(
     let (driver, handle) =
         Driver::new(hooks, gateway, endpoint, router, replica_endpoint, advice_sender, roster);
     let advice_lock = Arc::new(tokio::sync::Mutex::new(()));
-    let advice_writer = advice_writer::run_advice_log(
+    // On this thread, which is no worker, each reply to a counter would cost a wake-up.
+    let mut advice_writer = JoinSet::new();
+    advice_writer.spawn(advice_writer::run_advice_log(
         storage.clone(),
         advice_commands,
         driver.ledger.clone(),
         handle.clone(),
         advice_lock.clone(),
-    );
+    ));
     let api_config = api_settings.build_api_config(&identity, member, directory);
     let keystore = identity.keystore.clone();
     let node_index = usize::from(member.0) + usize::from(replicas.own.0);
@@ -216,7 +219,7 @@ async fn serve_gateway(
     };
     tokio::select! {
         result = drain => result,
-        Err(error) = advice_writer => Err(error.into()),
+        Some(result @ (Err(_) | Ok(Err(_)))) = advice_writer.join_next() => Ok(result??),
         result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
         true = async { networks.wait_for(|it| !it.is_current(NodeId::Gateway(member))).await.is_ok() } => {
             info!("the member has left the network, so its gateway stops");
