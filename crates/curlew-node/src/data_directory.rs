@@ -25,6 +25,8 @@ use crate::ledger::HistoryMarker;
 /// The file that names the network, the node and the format of a data directory.
 pub(crate) const OWNER_FILE_NAME: &str = "owner";
 const NUMBER_FILE_NAME: &str = "disk-number";
+/// Left by `accept-disk` until the node runs on the disk. It holds the number of starts before it.
+const ACCEPTANCE_FILE_NAME: &str = "disk-accepted";
 const NUMBER_PREFIX: &str = "curlew-disk-1 ";
 const FIRST_NUMBERED_DATA_VERSION: u32 = 4;
 /// Each role of every release has one of these paths in its data directory.
@@ -49,11 +51,12 @@ impl<'a> DataDirectory<'a> {
     pub fn accept_disk(&self) -> anyhow::Result<bool> {
         let accept = || {
             let is_refused = !self.has_data()?
+                || self.is_acceptance_expired()?
                 || self.is_replaced()?
                 || self.find_empty_mount_point()?.is_some();
             if is_refused {
                 let number = self.read_recorded_number()?.saturating_add(1);
-                self.write_disk_number(number)?;
+                self.write_acceptance(number)?;
             }
             io::Result::Ok(is_refused)
         };
@@ -64,6 +67,11 @@ impl<'a> DataDirectory<'a> {
     pub(crate) fn require_data(&self, network: &Network) -> anyhow::Result<()> {
         let (path, remedy) = (self.config.data_directory.display(), self.format_remedy());
         if self.has_data().with_context(|| self.describe_failure())? {
+            ensure!(
+                !self.is_acceptance_expired().with_context(|| self.describe_failure())?,
+                "the node has run on another disk since data_directory {path} was accepted. Mount \
+                 its volume. If that disk is lost, {remedy}"
+            );
             if let Some(name) =
                 self.find_empty_mount_point().with_context(|| self.describe_failure())?
             {
@@ -112,11 +120,15 @@ impl<'a> DataDirectory<'a> {
         if stored != Some(number) {
             write_number(&self.get_path(NUMBER_FILE_NAME), number)?;
         }
+        if self.get_path(ACCEPTANCE_FILE_NAME).try_exists()? {
+            LabeledDisk.remove_file(&self.get_path(ACCEPTANCE_FILE_NAME))?;
+        }
         let (record_path, first_start_path) = (self.get_record_path(), self.get_first_start_path());
         let record = || {
             if read_number(&record_path)? != Some(number) {
                 write_number(&record_path, number)?;
             }
+            write_number(&self.get_start_count_path(), self.read_start_count()?.wrapping_add(1))?;
             // A ledger node needs the file until the first block.
             if self.role != Role::Ledger && first_start_path.exists() {
                 LabeledDisk.remove_file(&first_start_path)?;
@@ -143,6 +155,12 @@ impl<'a> DataDirectory<'a> {
     fn is_replaced(&self) -> io::Result<bool> {
         let recorded = self.read_recorded_number()?;
         Ok(self.role == Role::Auditor && self.read_disk_number()?.is_some_and(|it| it < recorded))
+    }
+
+    /// Whether the disk was accepted, but the node has since started on another, such as a returned volume.
+    fn is_acceptance_expired(&self) -> io::Result<bool> {
+        let start_count = self.read_start_count()?;
+        Ok(read_number(&self.get_path(ACCEPTANCE_FILE_NAME))?.is_some_and(|it| it != start_count))
     }
 
     /// Returns a directory of shares that looks like a volume that is not mounted, if the node has run on
@@ -178,13 +196,15 @@ impl<'a> DataDirectory<'a> {
 
     /// If the superuser runs it, the node's user gets the files. That user owns the directory, or else
     /// the key, since a new directory and the root of a new file system are the superuser's.
-    fn write_disk_number(&self, number: u64) -> io::Result<()> {
+    fn write_acceptance(&self, number: u64) -> io::Result<()> {
         let (directory, path) = (&self.config.data_directory, self.get_path(NUMBER_FILE_NAME));
+        let acceptance_path = self.get_path(ACCEPTANCE_FILE_NAME);
+        write_number(&acceptance_path, self.read_start_count()?)?;
         write_number(&path, number)?;
         if rustix::process::geteuid().is_root() {
             let owners = [directory.metadata()?, self.config.key_file.metadata()?];
             if let Some(owner) = owners.iter().find(|it| it.uid() != 0) {
-                for path in [directory, &path] {
+                for path in [directory, &path, &acceptance_path] {
                     chown(path, Some(owner.uid()), Some(owner.gid()))?;
                 }
             }
@@ -204,6 +224,10 @@ impl<'a> DataDirectory<'a> {
         Ok(read_number(&self.get_record_path())?.unwrap_or(0))
     }
 
+    fn read_start_count(&self) -> io::Result<u64> {
+        Ok(read_number(&self.get_start_count_path())?.unwrap_or(0))
+    }
+
     fn format_remedy(&self) -> String {
         format!(
             "run `curlew {} accept-disk --config FILE` once, or in a local cluster `curlew cluster \
@@ -218,6 +242,10 @@ impl<'a> DataDirectory<'a> {
 
     fn get_record_path(&self) -> PathBuf {
         self.config.key_file.with_extension("disk")
+    }
+
+    fn get_start_count_path(&self) -> PathBuf {
+        self.config.key_file.with_extension("starts")
     }
 
     fn get_first_start_path(&self) -> PathBuf {

@@ -140,8 +140,7 @@ fn known_issue_auditor_runs_on_only_one_of_a_volume_and_its_earlier_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the auditor runs without its volume")]
-fn known_issue_unused_statement_of_a_loss_ends_with_a_start_on_the_volume() {
+fn unused_statement_of_a_loss_ends_with_a_start_on_the_volume() {
     let cluster = start_cluster();
     let node = stop_node(&cluster, "f01-a1");
     let directory = node.data_directory();
@@ -157,6 +156,7 @@ fn known_issue_unused_statement_of_a_loss_ends_with_a_start_on_the_volume() {
     fs::rename(&mount_point, &directory).unwrap();
     start_node(&cluster, &node, "");
     assert_eq!(node.pid_file().read_pid().unwrap(), None, "the auditor runs without its volume");
+    start_node(&cluster, &node, "--disk-lost").expect_success();
 }
 
 #[test]
