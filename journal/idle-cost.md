@@ -15,7 +15,7 @@ counters therefore trades against the latency of a first receipt.
 | a slower rate while the ledger orders no payment | A further mode, which gains nothing in a network that is in use. |
 | one counter with each periodic read barrier, every 500 ms | A receipt would wait 250 ms on average. Not measured. |
 | all gateways send at the same times, and the sender runs on a worker thread | Chosen. A ledger node syncs once for all counters, and a reply no longer wakes the gateway's main thread. |
-| an interval of 250 ms, with the read barrier at every second tick | Chosen. |
+| an interval of 250 ms, with the read barrier at every second tick | Built (5d2d858c), and undone: it saves 0.3 cores, but makes every sequential verification of advices 2.5 times slower. |
 
 The ticks take their phase from the wall clock at the start. Unsynchronized clocks cost only syncs: at most 50 a second, against 20
 before. No timer or state was added.
@@ -31,10 +31,10 @@ The threads' `schedstat` for 4 s, without LTO, at a load average of 180 to 230. 
 | common ticks and the worker thread, at 100 ms | 1.09 | 5.2 |
 | the same at 250 ms | 0.79 | 2.4 |
 
-**Cost.** A first receipt waits 145 ms on average for its counter and the start of the sync, against 75 ms (computed). A client that verifies
+**Cost of 250 ms.** A first receipt waits 145 ms on average for its counter and the start of the sync, against 75 ms (computed). A client that verifies
 advices one after the other gets 4 a second instead of 10; concurrent ones share a counter.
 
 ## What is left
 
-By a line through the last two rows, the counters still take 0.2 cores, and 0.6 remain without them. The auditors' main threads take
+By a line through the last two rows, the counters still take 0.5 cores at 100 ms, and 0.6 remain without them. The auditors' main threads take
 0.11, for their heartbeats and ticks. The read barriers are 1,920 messages a second. I did not profile the remainder.

@@ -24,7 +24,7 @@ use crate::process::Clock;
 
 /// An acceptance waits for the next counter. It divides the interval of the periodic read barrier, whose
 /// messages thus travel with a counter. See journal/idle-cost.md.
-const COUNTER_INTERVAL_MS: u64 = 250;
+const COUNTER_INTERVAL_MS: u64 = 100;
 /// More than are sent within the timeout of one.
 const MAX_PENDING_COUNTER_COUNT: usize = 64;
 /// One of several processes abstains while a write has taken this long, so that the others decide.
