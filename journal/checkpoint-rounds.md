@@ -78,3 +78,9 @@ With the masks made in advance, a comparison needs the masked opening, 5 merges,
 | one message for all sessions | Fewer frames, but each session would wait for the comparisons' megabytes. |
 
 My first round numbers for the new sessions were the bits that mark pings and acknowledgements, and every checkpoint failed.
+
+## Still open
+
+The case with a crash, a cut-off, a new policy and outliers of 3 s was taken for fixed, since its slowest of 100 seeds took 59 s. The shorter proof then changed every simulated draw, and
+2 of 80 seeds took 60.2 and 61.9 s, with a median of 43 s. In one of them two checkpoints each needed a further attempt. Its test is an expected failure again, as in 0.3.0.
+Attempts that overlap would remove that cause, and are not built.
