@@ -1,0 +1,35 @@
+# What testers found in the fixes after release 0.3.0
+
+Three models that wrote none of the code tested it on real processes. A fourth [reviewed the changed tests](changed-tests-review-0.4.0.md).
+Each new mechanism also had a review on paper by a model that did not design it.
+
+## Finds
+
+| find | result |
+| --- | --- |
+| A plain list of 9,000 real companies failed 5,008 of 60,000 others, against 231 in 0.3.0. Words such as `PARTNERS` have the syntax of a BIC. | Reduced to 821. [K3 and K4](../docs/known-issues.md) remain. |
+| The new rule for a camt.053's day was still a guess for periods of about 24 hours, and `--date` joined two days. | Fixed. |
+| Wallets of other lengths, numbers, BICs in address lines, and names beside `c/o` passed. | Fixed, apart from K2 and a BIC of letters that an address line spells like a word. |
+| A re-audit misses a reading that did not fit in the size class. | Open, K1. A mark would be public and depend on the parties. Refusing such payments would refuse ordinary names. |
+| An empty mount point inside the data directory lost 20 of 200 payments. | Fixed. |
+| An earlier copy of the data directory lost 30 of 200. | Open, K7. Refusing every old disk would end their unattended repair. |
+| An unused `accept-disk` let a later start run without the volume. | Fixed: it names the node's count of starts. |
+| A lowered daily limit read `pass` after 70 s. | Fixed. |
+
+The 15 scripts that showed the faults of 0.3.0 exit with 1 on that release, and with 0 now. Those that assemble a genesis of 7 to 9 firms ran with 10, which
+`genesis assemble` now requires. The script with a slow uplink and a steady load passes only with the shorter proof, since class 12 otherwise fills its link.
+
+Four recorded histories with kills, pauses, partitions, power losses and lost disks had 12,921 accepted payments and no violation. The recorder needed
+status 207, `as_of` and `--disk-lost`. Those runs had no lying node, write-off, clock skew, upgrade or `stale` verdict, and a low rate.
+
+## Leads, not confirmed
+
+- With replicas, a request that races a conflicting one can end `wait=verdict` early with `pending`. It was seen once; only one content was accepted.
+- A new ledger node exited without a log line when its `firm add` failed. The command probably stopped it.
+- Nothing checks that a member's replicas have one `size_class`.
+- Far-future groups that were accepted during a clock step still count toward their sender's limit.
+
+## A lesson
+
+A new protocol version or commitment changes every simulated draw. Three tests that passed by a thin margin failed that way, and one expected failure passed.
+A sweep of 100 seeds with a slowest time of 59 s did not show that a bound of 60 s holds.
