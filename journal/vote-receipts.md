@@ -1,0 +1,96 @@
+# Vote receipts
+
+**Not in the product yet.** The code, tests and docs are [a patch](../experiments/vote-receipts), which waits for [the remaining steps](#remaining-steps).
+
+## Problem
+
+Since [a served verdict must be durable](bugs/0.3.0/served-verdict-not-final.md), a gateway waited for the block that records the votes. The path had 13 one-way
+delays (δ) and 2 waits for a block. Holders already sent their votes to every ledger node, and those already stored votes in a stall.
+
+## Options
+
+| option | path | result |
+| --- | --- | --- |
+| Serve on 4 votes. | 9δ, 1 wait | Rejected: it is the bug above. |
+| Have 4 holders store the votes at once. | 11δ, 1 wait | Not built: a round trip from the gateway, and a further commit and signature checks at each holder. |
+| **Witnesses store the votes from the reports, and send receipts.** | 10δ, 1 wait | Chosen. The patch's docs/protocol.md has the rules. |
+| Also draw a committee for each submission, during its ordering. | 7δ, 1 wait | Rejected on paper. Its threshold signature and challenges cost about 225 µs a payment, and it loses the lanes. |
+| Also draw in timed rounds, outside the ordering block. | 9δ, 2 waits | Rejected on paper; see below. |
+
+Timed rounds failed a model's review. A batch that misses its round falls back to its block's beacon, so a cheating member deals one commitment to two committees,
+and gets conflicting verdicts with one lying proposer. The rounds need a second threshold key, which one lying dealer disables. One lost disk reopens a round
+whose beacon is known, which forges a pass. An old block draws retired auditors. Encrypted answers need the position, so the path has 9δ and not 7δ. With all
+of that repaired, the estimate was 180 and 505 ms, and each missed round costs a refusal.
+
+## Latency
+
+`curlew-sim latency --rate RATE --round-trip-ms MS`, with seed 0, in ms of virtual time. Computation takes no time there, so these figures show the path and no CPU cost.
+
+| payments/s | round trip, ms | p50 before | p50 after | p99 before | p99 after |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 30 | 277 | 195 | 325 | 287 |
+| 400 | 30 | 295 | 220 | 402 | 309 |
+| 5,000 | 30 | 310 | 233 | 403 | 337 |
+| 400 | 100 | 855 | 618 | 946 | 739 |
+| 400 | 200 | 1,683 | 1,193 | 1,853 | 1,352 |
+
+The table precedes the gateway's flush and the shorter proof. With both, the p50 at 400 payments a second is 222 and 610 ms.
+The floor of the present draw is 10δ, or 150 ms at a round trip of 30 ms. The rest is the wait for a block, the syncs, the lingers and the slowest holder.
+From a round trip of about 260 ms on, the path exceeds the window of 1.6 s, and verdicts wait for their block as before.
+
+## Decisions
+
+- **Only witnesses can deny a receipt.** The first design also took the word of 4 holders that they had not voted. One lying voter defeats that, and a restarted holder
+  cannot say it. The price: while over `f` ledger nodes and a replica are down, the other replicas answer 503 where they said `pending`.
+- **A window instead of a lease.** The stall path makes the dealer wait out the other processes' cached replies, for 1.5 s. Here the others wait out the dealer's
+  window, so the wait is off the path, and their result is permanent. Both sides first had 2 s, which is unsafe on clocks that differ; the dealer now has 1.6 s.
+- **A witness logs detached votes, not reports.** Receipts then share the record, the relay and the message of the stall path. A limit of 8 votes for each holder and batch
+  replaces a limit on bytes.
+- **A witness answers only for unsettled batches**, and not while it executes blocks again. A reply with its height would rarely be usable, since a gateway lags it.
+- **Vote seals are per batch.** An epoch usually needs none, since its batches settle first, and a payment that never gets its verdict delays one epoch by a block.
+
+## What did not go
+
+The aim was one mechanism. A verdict is promised with 4 holders and no ledger node, which receipts cannot give, so the holders' storage stays, with its leases.
+
+| | came | went |
+| --- | --- | --- |
+| timers | 6: the window and the wait for it, the poll of the flush, a receipt's linger, the delay of a witness's relay, the repetition of vote seals | none |
+| states | a witness's count and 2 fields of its log, a batch's unsealed witnesses, the dealer's receipts and flushes, another process's denials | the witness's separate store for stalls |
+| messages and entries | a query with its reply, and the vote seal | none |
+
+The gateway no longer relays receipted votes after 500 ms. It first skipped the holders' storage for them too. That saves nothing while the ledger runs, and leaves
+fewer copies in a stall. It still verifies the votes itself, for certificates and for its heartbeats.
+
+A witness verifies no further signature, since it shares a cache with the block's execution. It adds one message for each batch, and one sync for the batches that complete
+within 4 ms, unless a sync for acceptance receipts comes first. That CPU time was not measured.
+
+## The gateway's flush
+
+The first version served a verdict before its gateway had flushed anything. In a stall, a power loss from which no ledger node returned then lost the way to that verdict,
+and a restart could leave it without its certificate. The stall path had neither fault, and `verdict_arrives_after_a_power_loss_at_the_instant_of_the_reported_acceptance` failed.
+
+The gateway now writes the votes to its index when it counts them, one δ before the receipts, and serves on receipts only after that flush. A slow flush falls back to the block.
+The cost is open. The index has no journal, so each flush writes a run. In the simulator a flush takes no time, so the latencies above leave it out.
+On 10 firms and 3 members at 1,500 payments a second, gateways wrote 1,026 and 1,528 bytes for a payment, against 385 and 345 without receipts.
+CPU time and latency in those runs varied more between runs than between the builds, since the machine was overloaded.
+
+## Limits
+
+An operator's commands read the ledger, and can show `pending` for a block after the sender has the verdict.
+
+## Remaining steps
+
+1. Measure the p99 and the CPU time at 20,000 payments a second on an idle machine, with and without the flush.
+2. If the flush is expensive, replace it with an append-only log of the ordering event, the batch's records and its votes. A restart would replay that into the index.
+3. Give the simulator's flush a duration.
+4. Attack the version with the flush on processes. A model tester found no lost verdict in 26 rounds on the one before it, without lying witnesses, write-offs or clock skew.
+   It found that an advice at another replica got 503 at once. That is fixed, and needs an end-to-end test, as does a compact advice's wait for the record.
+5. Run the upgrade tests, the fault tests on processes, and further random seeds. The 1,500 seeds that passed precede the flush.
+6. Have the changed tests reviewed. Two scenarios of the stall path drop the receipts in their set-up, and the random seeds' bound on lost witness logs lasts until the verdict is recorded.
+7. Update the latencies, and list in the changelog: another member's gateway and an operator can lack a verdict for about a block after its sender has it; a listing ends before another member's
+   undecided transaction for about 2 s; a restarted gateway or a replica needs `n - f` ledger nodes, or all replicas' heartbeats, and 2 s more to call a verdict `pending`.
+
+## Tests
+
+`gateway_recovery::vote_receipts` has 14 scenarios. Each of 16 defences, not counting the flush, was disabled in turn, and each failed at least one of them. The random runs lose votes, and check `DurableVerdicts`.
