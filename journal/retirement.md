@@ -41,3 +41,8 @@ for an eighth firm.
 | messages | the post `NoFurtherHolder` | `VaultQueried`, `VaultReport` |
 
 The deleted rules stay in `compat` modules for the replay of version 3.
+
+## Open
+
+Of the seeds 900,000 to 900,149, one fails, in all three modes: in 900036 a leaver loses its disk among other losses, so its repair stays unconfirmed and it waits for `--lost`.
+No row is lost. Either the ledger confirms such a repair later, or the simulator's operator must follow the remedy in the status. Neither is built.
