@@ -4,9 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 
 use curlew_node::config::ConfigFile;
-use rustix::process::{
-    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
-};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -23,7 +21,10 @@ pub fn run_node(role: Role, config_file: &Path) -> anyhow::Result<()> {
     let ignore_hangups = async { signal(SignalKind::hangup()).map(drop) };
     Builder::new_current_thread().enable_io().build()?.block_on(ignore_hangups)?;
     // Memory holds keys and shares, and a core limit does not apply to a `core_pattern` that is a pipe.
-    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    // `PR_SET_DUMPABLE` would also hide the process's I/O counters from its own user.
+    if let Err(error) = std::fs::write("/proc/self/coredump_filter", "0") {
+        tracing::warn!(%error, "cannot exclude memory from core dumps");
+    }
     match role {
         Role::Ledger => curlew_node::run_ledger(ConfigFile::load(config_file)?),
         Role::Auditor => curlew_node::run_auditor(ConfigFile::load(config_file)?),

@@ -86,6 +86,8 @@ async fn connections_leave_a_gateway_the_descriptors_of_its_files() {
     assert_eq!(client.send_request(0, "/v1/status", None).await.unwrap().0, 200);
     drop(connections);
 
+    let dump_filter = fs::read_to_string(format!("/proc/{}/coredump_filter", gateway.0.id()));
+    assert_eq!(dump_filter.unwrap().trim(), "00000000");
     assert_eq!(gateway.stop_process(Signal::TERM), Some(0));
     let log = fs::read_to_string(cluster.get_path("gateway.log")).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
