@@ -1,0 +1,23 @@
+# Latency and cost at 12 keys
+
+Commit 05534e60 (0.3.0) against 1ec0b8c4, which has the fixes, the shorter proof, paced merges, late members and the archiver's reuse of checks. Their own gains are in their files.
+
+```sh
+cargo build --release -p curlew
+benchmarks/measure.sh target/release/curlew 0:8:0 20000:20:0 400:8:30 20000:15:30
+```
+
+The machine had 32 AMD EPYC vCPUs without AVX-512 IFMA, and ran nothing else, but its host was shared. Rows are in the order of execution. No verdict was wrong or missing, and no
+payment was refused. CPU includes the load generator. A latency is p50 / p99 in ms, with the stolen seconds in brackets.
+
+| commit | idle cores | 20,000/s | CPU, µs | KB | 20,000/s at 30 ms | 400/s at 30 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 05534e60 | 1.83 | 959 / 1,867 (27) | 1,440 | 54.1 | 1,475 / 4,424 (23) | 299 / 332 (1) |
+| 1ec0b8c4 | 1.38 | 357 / 785 (23) | 1,287 | 41.5 | 615 / 1,263 (6) | 298 / 331 (0) |
+| 05534e60 | 1.56 | 542 / 1,493 (12) | 1,410 | 53.5 | 755 / 1,210 (0) | 297 / 329 (0) |
+| 1ec0b8c4 | 1.27 | 163 / 355 (1) | 1,177 | 38.9 | 488 / 663 (0) | 298 / 330 (0) |
+| 05534e60 | 1.54 | 417 / 1,070 (1) | 1,420 | 54.4 | 772 / 1,191 (2) | 298 / 337 (0) |
+| 1ec0b8c4 | 1.26 | 173 / 920 (7) | 1,215 | 39.5 | 597 / 910 (2) | 300 / 339 (0) |
+
+Both builds are near this machine's capacity at 20,000/s, so the lower latency mostly shows headroom, and the path is no shorter. The CPU figures understate the gain for
+each payment, since the baseline's longer blocks spread the fixed work over more payments.
