@@ -35,15 +35,6 @@ impl Stage {
     ];
 }
 
-/// The transactions that have finished one stage.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StageTotal {
-    /// Their number.
-    pub transaction_count: u64,
-    /// The sum of their times in the stage.
-    pub duration_ms: u64,
-}
-
 /// The distribution of a latency.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LatencyHistogram {
@@ -55,20 +46,27 @@ pub struct LatencyHistogram {
 
 impl LatencyHistogram {
     /// The inclusive upper bounds of the buckets.
-    pub const BOUNDS_MS: [u64; 16] =
-        [10, 25, 50, 75, 100, 150, 200, 300, 500, 750, 1000, 2000, 5000, 10_000, 30_000, 60_000];
+    pub const BOUNDS_MS: [u64; 31] = [
+        1, 2, 4, 7, 10, 15, 20, 25, 30, 40, 50, 60, 75, 85, 100, 125, 150, 175, 200, 250, 300, 400,
+        500, 750, 1000, 1500, 2000, 5000, 10_000, 30_000, 60_000,
+    ];
 
-    /// Counts one latency.
-    pub fn record_latency(&mut self, latency_ms: u64) {
-        self.counts[Self::BOUNDS_MS.partition_point(|&bound_ms| bound_ms < latency_ms)] += 1;
-        self.sum_ms += latency_ms;
+    /// Counts `count` latencies of `latency_ms` each.
+    pub fn record_latencies(&mut self, count: u64, latency_ms: u64) {
+        self.counts[Self::BOUNDS_MS.partition_point(|&bound_ms| bound_ms < latency_ms)] += count;
+        self.sum_ms += count * latency_ms;
+    }
+
+    /// Returns the number of latencies.
+    pub fn get_count(&self) -> u64 {
+        self.counts.iter().sum()
     }
 }
 
-/// One node's totals since its start.
-#[derive(Clone, Copy, Debug, Default)]
+/// One node's latencies since its start.
+#[derive(Clone, Debug, Default)]
 pub struct StageTimes {
-    totals: [StageTotal; Stage::ALL.len()],
+    histograms: [LatencyHistogram; Stage::ALL.len()],
     /// At a gateway, the times from the admission until the verdict, over all attempts.
     pub verdict_latencies: LatencyHistogram,
 }
@@ -76,15 +74,13 @@ pub struct StageTimes {
 impl StageTimes {
     /// Records that `transaction_count` transactions each spent `duration_ms` in `stage`.
     pub fn record(&mut self, stage: Stage, transaction_count: usize, duration_ms: u64) {
-        let total = &mut self.totals[stage as usize];
-        total.transaction_count += transaction_count as u64;
-        total.duration_ms += transaction_count as u64 * duration_ms;
+        self.histograms[stage as usize].record_latencies(transaction_count as u64, duration_ms);
     }
 
-    /// The name and total of each stage that a transaction has finished.
-    pub fn iter(&self) -> impl Iterator<Item = (&'static str, StageTotal)> {
-        let totals =
-            Stage::ALL.into_iter().map(|(stage, name)| (name, self.totals[stage as usize]));
-        totals.filter(|(_, total)| total.transaction_count > 0)
+    /// The name and histogram of each stage that a transaction has finished.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &LatencyHistogram)> {
+        let histograms =
+            Stage::ALL.into_iter().map(|(stage, name)| (name, &self.histograms[stage as usize]));
+        histograms.filter(|(_, histogram)| histogram.get_count() > 0)
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use curlew_follower::stages::{LatencyHistogram, StageTimes, StageTotal};
+use curlew_follower::stages::{LatencyHistogram, StageTimes};
 use curlew_http::{Server, serve_monitoring};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -25,7 +25,8 @@ enum Value {
     /// The name of a label, and the count for each of its values.
     LabelledCounter(&'static str, Vec<(String, u64)>),
     LabelledGauge(&'static str, Vec<(String, u64)>),
-    Histogram(LatencyHistogram),
+    Histogram(Box<LatencyHistogram>),
+    LabelledHistogram(&'static str, Vec<(&'static str, LatencyHistogram)>),
 }
 
 /// The current value of one metric. Its name gets the prefix `curlew_`.
@@ -50,7 +51,7 @@ impl Sample {
         help: &'static str,
         value: LatencyHistogram,
     ) -> Self {
-        Self { name, help, value: Value::Histogram(value) }
+        Self { name, help, value: Value::Histogram(Box::new(value)) }
     }
 
     pub(crate) fn gauge_by_label(
@@ -79,16 +80,22 @@ impl Sample {
         Self::counter_by_label(name, help, "node", values)
     }
 
-    pub(crate) fn from_stage_times(times: &StageTimes) -> [Self; 2] {
-        let create = |name, help, get_value: fn(StageTotal) -> u64| {
-            let values = times.iter().map(|(stage, total)| (stage.to_owned(), get_value(total)));
+    pub(crate) fn from_stage_times(times: &StageTimes) -> [Self; 3] {
+        let create = |name, help, get_value: fn(&LatencyHistogram) -> u64| {
+            let values = times.iter().map(|(stage, it)| (stage.to_owned(), get_value(it)));
             Self { name, help, value: Value::LabelledCounter("stage", values.collect()) }
         };
         [
-            create("stage_transactions", "Transactions that finished a stage", |it| {
-                it.transaction_count
-            }),
-            create("stage_milliseconds", "The sum of their times in it", |it| it.duration_ms),
+            create("stage_transactions", "Transactions that finished a stage", |it| it.get_count()),
+            create("stage_milliseconds", "The sum of their times in it", |it| it.sum_ms),
+            Self {
+                name: "stage_duration_seconds",
+                help: "The distribution of their times in it",
+                value: Value::LabelledHistogram(
+                    "stage",
+                    times.iter().map(|(stage, histogram)| (stage, *histogram)).collect(),
+                ),
+            },
         ]
     }
 
@@ -100,7 +107,7 @@ impl Sample {
         let metric_type = match self.value {
             Value::Gauge(_) | Value::LabelledGauge(..) => MetricType::Gauge,
             Value::Counter(_) | Value::LabelledCounter(..) => MetricType::Counter,
-            Value::Histogram(_) => MetricType::Histogram,
+            Value::Histogram(_) | Value::LabelledHistogram(..) => MetricType::Histogram,
         };
         let encode_value = |mut metric: MetricEncoder, value: &u64| match metric_type {
             MetricType::Gauge => metric.encode_gauge(&(*value as i64)),
@@ -114,21 +121,23 @@ impl Sample {
                     encode_value(metric.encode_family(&[(*label, label_value.as_str())])?, value)
                 })
             }
-            &Value::Histogram(LatencyHistogram { counts, sum_ms }) => {
-                let to_seconds = |duration_ms| duration_ms as f64 / 1000.0;
-                // The library writes `f64::MAX` as `+Inf`.
-                let bounds =
-                    LatencyHistogram::BOUNDS_MS.map(to_seconds).into_iter().chain([f64::MAX]);
-                let buckets = Vec::from_iter(bounds.zip(counts));
-                metric.encode_histogram::<NoLabelSet>(
-                    to_seconds(sum_ms),
-                    counts.iter().sum(),
-                    &buckets,
-                    None,
-                )
+            Value::Histogram(histogram) => encode_histogram(metric, histogram),
+            Value::LabelledHistogram(label, histograms) => {
+                histograms.iter().try_for_each(|(label_value, histogram)| {
+                    encode_histogram(metric.encode_family(&[(*label, *label_value)])?, histogram)
+                })
             }
         }
     }
+}
+
+fn encode_histogram(mut metric: MetricEncoder, histogram: &LatencyHistogram) -> fmt::Result {
+    let to_seconds = |duration_ms| duration_ms as f64 / 1000.0;
+    // The library writes `f64::MAX` as `+Inf`.
+    let bounds = LatencyHistogram::BOUNDS_MS.map(to_seconds).into_iter().chain([f64::MAX]);
+    let buckets = Vec::from_iter(bounds.zip(histogram.counts));
+    let sum_seconds = to_seconds(histogram.sum_ms);
+    metric.encode_histogram::<NoLabelSet>(sum_seconds, histogram.get_count(), &buckets, None)
 }
 
 /// What a node reports about itself.

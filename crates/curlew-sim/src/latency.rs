@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_follower::stages::{Stage, StageTotal};
+use curlew_follower::stages::Stage;
 use curlew_rules::MemberId;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
@@ -109,14 +109,13 @@ impl Simulation {
             self.list_members().filter_map(|it| Some(self.get_gateway(it)?.stage_times()));
         let auditors = self.network().auditors().filter_map(|it| self.get_auditor(it));
         let nodes = gateways.chain(auditors.map(|auditor| &auditor.statistics().stage_times));
-        let mut sums = BTreeMap::<_, StageTotal>::new();
-        for (name, total) in nodes.flat_map(|times| times.iter()) {
-            let sum = sums.entry(name).or_default();
-            sum.transaction_count += total.transaction_count;
-            sum.duration_ms += total.duration_ms;
+        let mut sums = BTreeMap::<_, (u64, u64)>::new();
+        for (name, histogram) in nodes.flat_map(|times| times.iter()) {
+            let (count, sum_ms) = sums.entry(name).or_default();
+            *count += histogram.get_count();
+            *sum_ms += histogram.sum_ms;
         }
         let sums = Stage::ALL.into_iter().filter_map(|(_, name)| Some((name, sums.get(name)?)));
-        sums.map(|(name, sum)| (name, sum.duration_ms as f64 / sum.transaction_count as f64))
-            .collect()
+        sums.map(|(name, &(count, sum_ms))| (name, sum_ms as f64 / count as f64)).collect()
     }
 }

@@ -80,7 +80,7 @@ impl Payments {
                     self.statistics.verdict_count += 1;
                     self.pipeline.stage_times.record(Stage::Audit, 1, now_ms - own_batch.dealt_ms);
                     let latency_ms = now_ms - own_batch.admission_times_ms[index];
-                    self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
+                    self.pipeline.stage_times.verdict_latencies.record_latencies(1, latency_ms);
                 }
                 PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() && !is_superseded() => {

@@ -37,6 +37,7 @@ fn nodes_export_every_documented_metric_with_its_value() {
     cluster.write_payments("p.csv", &rows);
     cluster.run_command("submit p.csv --wait").expect_success();
     wait_for_metric("curlew_ready", 3.0..=3.0);
+    wait_for_metric("curlew_stage_duration_seconds_count{stage=\"audit\"}", 5.0..=5.0);
     wait_for_metric("curlew_verdict_latency_seconds_count", 5.0..=5.0);
     wait_for_metric("curlew_verdict_latency_seconds_bucket{le=\"+Inf\"}", 5.0..=5.0);
     wait_for_metric("curlew_stored_transactions", 5.0..=5.0);
