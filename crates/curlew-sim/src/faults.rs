@@ -115,9 +115,7 @@ impl Simulation {
             }
             &Fault::Pause(node) => {
                 update_count(&mut self.get_process(node).pause_count);
-                for input in std::mem::take(&mut self.get_process(node).backlog) {
-                    self.deliver_input(node, input);
-                }
+                self.deliver_backlog(node);
             }
             Fault::Isolation(nodes) => {
                 let others: Vec<_> =

@@ -38,48 +38,100 @@ pub struct LatencyReport {
     pub block_interval_ms: f64,
     /// The name and the mean duration of each stage, with the warm-up.
     pub stage_times_ms: Vec<(&'static str, f64)>,
+    /// The p99 of the payments that arrived in each second of the load, with the warm-up.
+    pub timeline_p99_ms: Vec<u64>,
+    /// The shares that substitutes verified during the measured load, as a fraction of all verified shares.
+    pub substituted_fraction: f64,
+    /// The views without a block during the measured load.
+    pub nullified_view_count: u64,
 }
 
 impl LatencyReport {
     /// Returns the latency that `percentile` percent of the verdicts do not exceed, if there are any.
     pub fn get_percentile_ms(&self, percentile: usize) -> Option<u64> {
-        let rank = (self.latencies_ms.len() * percentile).div_ceil(100);
-        self.latencies_ms.get(rank.saturating_sub(1)).copied()
+        find_percentile(&self.latencies_ms, percentile)
     }
+}
+
+fn find_percentile(sorted: &[u64], percentile: usize) -> Option<u64> {
+    sorted.get((sorted.len() * percentile).div_ceil(100).saturating_sub(1)).copied()
 }
 
 impl Simulation {
     /// Applies `load` once the gateways are ready, and waits for the verdicts.
     pub fn measure_latency(&mut self, load: Load) -> LatencyReport {
+        self.measure_latency_with_faults(load, |_| {})
+    }
+
+    /// Like [`Self::measure_latency`], and calls `begin_faults` at the start of the warm-up.
+    pub fn measure_latency_with_faults(
+        &mut self,
+        load: Load,
+        begin_faults: impl FnOnce(&mut Self),
+    ) -> LatencyReport {
         self.run_until(TIMEOUT_MS, |it| it.list_members().all(|id| it.is_gateway_ready(id)));
         self.run_for(STARTUP_MS);
         self.client.skips_reads = true;
-        self.apply_load(load.rate, load.warm_up_ms);
+        begin_faults(self);
+        let load_start_ms = self.now_ms();
+        let warm_up = self.apply_load(load.rate, load.warm_up_ms);
         let (start_ms, start_height) = (self.now_ms(), self.blocks().len());
+        let (start_counts, start_skips) = (self.count_shares(), self.count_nullified_views());
         let submissions = self.apply_load(load.rate, load.duration_ms);
         let block_count = self.blocks().len() - start_height;
+        let nullified_view_count = self.count_nullified_views() - start_skips;
+        let [attested_count, verified_count] =
+            [0, 1].map(|index| self.count_shares()[index].saturating_sub(start_counts[index]));
         let payments = self.client.payments.iter();
         let verdict_count = payments.filter(|it| it.verdict_ms > Some(start_ms)).count();
 
-        let list_latencies = |simulation: &Self| {
-            Vec::from_iter(submissions.iter().filter_map(|&(index, submitted_ms)| {
-                Some(simulation.client.payments[index].verdict_ms? - submitted_ms)
-            }))
-        };
         let deadline_ms = self.now_ms() + TIMEOUT_MS;
-        while list_latencies(self).len() < submissions.len() && self.now_ms() < deadline_ms {
+        while self.list_latencies(&submissions).len() < submissions.len()
+            && self.now_ms() < deadline_ms
+        {
             self.run_for(POLL_INTERVAL_MS);
         }
         self.client.skips_reads = false;
-        let mut latencies_ms = list_latencies(self);
-        latencies_ms.sort_unstable();
+        let latencies_ms = self.list_latencies(&submissions);
+        let (all, get_second) =
+            ([&warm_up[..], &submissions].concat(), |time_ms| (time_ms - load_start_ms) / 1000);
+        let seconds = all.chunk_by(|left, right| get_second(left.1) == get_second(right.1));
+        let get_p99_ms = |second| find_percentile(&self.list_latencies(second), 99);
         LatencyReport {
             missing_count: submissions.len() - latencies_ms.len(),
             latencies_ms,
             verdict_rate: 1000.0 * verdict_count as f64 / load.duration_ms as f64,
             block_interval_ms: load.duration_ms as f64 / block_count as f64,
             stage_times_ms: self.compute_stage_times(),
+            timeline_p99_ms: seconds.filter_map(get_p99_ms).collect(),
+            substituted_fraction: attested_count as f64 / verified_count.max(1) as f64,
+            nullified_view_count,
         }
+    }
+
+    /// Returns the latencies of those `submissions` that have a verdict, in ascending order.
+    fn list_latencies(&self, submissions: &[(usize, u64)]) -> Vec<u64> {
+        let mut latencies_ms =
+            Vec::from_iter(submissions.iter().filter_map(|&(index, submitted_ms)| {
+                Some(self.client.payments[index].verdict_ms? - submitted_ms)
+            }));
+        latencies_ms.sort_unstable();
+        latencies_ms
+    }
+
+    /// Returns how many shares the running auditors have verified as substitutes, and in all.
+    fn count_shares(&self) -> [u64; 2] {
+        let auditors = self.network().auditors().filter_map(|it| self.get_auditor(it));
+        auditors.map(|it| it.statistics()).fold([0; 2], |[attested, verified], it| {
+            [attested + it.attested_share_count, verified + it.verified_share_count]
+        })
+    }
+
+    /// Returns the number of views that have ended without a block.
+    pub fn count_nullified_views(&self) -> u64 {
+        self.ordering.view
+            - 1
+            - (self.blocks().len() + self.ordering.unexecuted_blocks.len()) as u64
     }
 
     /// Returns the index and the submission time of each payment.

@@ -1,8 +1,11 @@
 //! `curlew-sim latency`.
 
 use clap::builder::RangedU64ValueParser;
-use clap::{Args, value_parser};
-use curlew_sim::{Config, LinkConditions, Load, Simulation};
+use clap::{Args, ValueEnum, value_parser};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::AuditorBehaviour;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_sim::{Config, DiskState, Fault, LinkConditions, Load, PausePattern, Simulation};
 
 /// The defaults are the network of docs/performance.md.
 #[derive(Args)]
@@ -46,11 +49,66 @@ pub struct LatencyArguments {
     /// Fixes the payments and every delay.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    #[command(flatten)]
+    faults: FaultArguments,
+}
+
+/// The faults begin with the warm-up. Firms are numbered from 0.
+#[derive(Args)]
+struct FaultArguments {
+    /// Pause each firm at random for 5 to 200 ms, for this percentage of the time.
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..100))]
+    busy_hosts: Option<u8>,
+    /// Let these firms run for 20 ms in each 100 ms.
+    #[arg(long, value_name = "FIRMS", value_delimiter = ',')]
+    throttle: Vec<u8>,
+    /// Limit `--busy-hosts` and `--throttle` to the nodes of one role.
+    #[arg(long)]
+    paused_role: Option<Role>,
+    /// Kill these firms, which closes their connections.
+    #[arg(long, value_name = "FIRMS", value_delimiter = ',')]
+    kill: Vec<u8>,
+    /// Stop these firms, and leave their connections open.
+    #[arg(long, value_name = "FIRMS", value_delimiter = ',')]
+    freeze: Vec<u8>,
+    /// Let the first auditor withhold its acknowledgements.
+    #[arg(long)]
+    liar: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Role {
+    Ledger,
+    Auditor,
+}
+
+impl FaultArguments {
+    fn begin_faults(&self, simulation: &mut Simulation, duration_ms: u64) {
+        for firm @ FirmId(index) in Vec::from_iter(simulation.fixture().network.firms()) {
+            let mut nodes = simulation.list_firm_nodes(firm);
+            if self.kill.contains(&index) {
+                simulation.begin_fault(Fault::Crash(nodes.clone(), DiskState::Current));
+            } else if self.freeze.contains(&index) {
+                nodes.iter().for_each(|&node| _ = simulation.begin_fault(Fault::Pause(node)));
+            }
+            let is_ledger = |node: &NodeId| matches!(node, NodeId::Ledger(_));
+            nodes.retain(|it| {
+                self.paused_role.is_none_or(|role| (role == Role::Ledger) == is_ledger(it))
+            });
+            let busy = self.busy_hosts.map(|it| PausePattern::create_busy(f64::from(it) / 100.0));
+            let throttled = self.throttle.contains(&index).then_some(PausePattern::THROTTLED);
+            if let Some(pattern) = throttled.or(busy) {
+                simulation.schedule_pauses(&nodes, pattern, index.into(), duration_ms);
+            }
+        }
+    }
 }
 
 /// Prints the result of the measurement, and returns whether every payment got its verdict.
 pub fn print_latency(arguments: &LatencyArguments) -> bool {
+    let liar = (AuditorId(0), AuditorBehaviour::WithheldAcknowledgements);
     let config = Config {
+        faulty_auditors: arguments.faults.liar.then_some(liar).into_iter().collect(),
         auditor_counts: vec![arguments.auditors_per_firm; arguments.firms],
         member_count: arguments.members,
         link_conditions: LinkConditions {
@@ -67,7 +125,9 @@ pub fn print_latency(arguments: &LatencyArguments) -> bool {
     let [warm_up_ms, duration_ms] =
         [arguments.warm_up, arguments.duration].map(|it| 1000 * u64::from(it));
     let load = Load { rate: arguments.rate.into(), warm_up_ms, duration_ms };
-    let report = Simulation::new(config).measure_latency(load);
+    let report = Simulation::new(config).measure_latency_with_faults(load, |simulation| {
+        arguments.faults.begin_faults(simulation, warm_up_ms + duration_ms + 1000)
+    });
     let [p50_ms, p99_ms] = [50, 99].map(|it| report.get_percentile_ms(it).unwrap_or_default());
     println!(
         "p50 {p50_ms} ms, p99 {p99_ms} ms, {:.0} verdicts/s, {} payments without a verdict, {:.0} ms between blocks",
@@ -75,5 +135,11 @@ pub fn print_latency(arguments: &LatencyArguments) -> bool {
     );
     let stages = report.stage_times_ms.iter().map(|(name, mean_ms)| format!("{name} {mean_ms:.0}"));
     println!("mean ms: {}", Vec::from_iter(stages).join(", "));
+    println!(
+        "{:.2}% of the shares verified by substitutes, {} views without a block",
+        100.0 * report.substituted_fraction,
+        report.nullified_view_count
+    );
+    println!("p99 by second, from the start of the warm-up: {:?}", report.timeline_p99_ms);
     report.missing_count == 0
 }

@@ -266,8 +266,9 @@ impl Simulation {
             let [own, other] = [firm, peer].map(NodeId::Ledger);
             let delays_ms =
                 [(own, other), (other, own)].map(|it| self.paths.get_conditions(it).delay_ms);
-            node.scheduler
-                .record_round_trip(peer.0.into(), Duration::from_millis(delays_ms.iter().sum()));
+            let reply_ms = self.processes[&other].get_resumption_ms(now_ms + delays_ms[0]);
+            let round_trip = Duration::from_millis(reply_ms + delays_ms[1] - now_ms);
+            node.scheduler.record_round_trip(peer.0.into(), round_trip);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Virtual time, the event queue and the random source.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use curlew_gateway::JobOutput;
@@ -41,6 +42,8 @@ pub(crate) enum Event {
     },
     /// The first ledger node has executed the oldest block that is proposed.
     Finalization,
+    /// A scheduled pause of the node ends.
+    Resumption(NodeId),
     ClientTick,
 }
 
@@ -91,6 +94,8 @@ pub(crate) struct Process {
     pub crash_count: usize,
     /// The number of pause faults in effect.
     pub pause_count: usize,
+    /// The times of its scheduled pauses, ascending.
+    pub pauses: Vec<Range<u64>>,
     /// The input that arrived during a pause.
     pub backlog: Vec<Input>,
     /// The earliest scheduled [`Input::Timer`].
@@ -102,6 +107,15 @@ pub(crate) struct Process {
 impl Process {
     pub fn is_running(&self) -> bool {
         self.crash_count == 0 && self.pause_count == 0
+    }
+
+    /// Returns the first time from `time_ms` on that is outside `pauses`.
+    pub fn get_resumption_ms(&self, time_ms: u64) -> u64 {
+        let later = &self.pauses[self.pauses.partition_point(|pause| pause.end <= time_ms)..];
+        let adjacent = later.iter().scan(time_ms, |end_ms, pause| {
+            (pause.start <= std::mem::replace(end_ms, pause.end)).then_some(pause.end)
+        });
+        adjacent.last().unwrap_or(time_ms)
     }
 
     /// Starts a clock at 0 that runs up to 10% fast or slow.

@@ -349,10 +349,15 @@ impl Simulation {
     }
 
     pub(crate) fn deliver_input(&mut self, node: NodeId, input: Input) {
-        let process = self.get_process(node);
+        let (now_ms, process) = (self.now_ms(), self.get_process(node));
         match node {
             _ if process.crash_count > 0 => {}
-            _ if process.pause_count > 0 => process.backlog.push(input),
+            _ if process.pause_count > 0
+                || process.get_resumption_ms(now_ms) > now_ms
+                || !process.backlog.is_empty() =>
+            {
+                process.backlog.push(input)
+            }
             NodeId::Auditor(auditor) => self.handle_auditor_input(auditor, input),
             NodeId::Gateway(_) | NodeId::Replica(..) => self.handle_gateway_input(node, input),
             NodeId::Ledger(firm) | NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
@@ -380,6 +385,7 @@ impl Simulation {
                 }
             }
             Event::Finalization => self.finalize_block(),
+            Event::Resumption(node) => self.deliver_backlog(node),
             Event::ClientTick => self.handle_client_tick(),
         }
     }

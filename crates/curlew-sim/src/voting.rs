@@ -141,8 +141,10 @@ impl Simulation {
     ) -> Vec<NodeTimes> {
         let work_ms = self.config.ledger_work_delay_ms;
         let firms = Vec::from_iter(self.fixture.network.firms());
-        let received =
-            Vec::from_iter(firms.iter().map(|&it| self.transmit_to_peer(proposer, it, sent_bytes)));
+        let received = Vec::from_iter(firms.iter().map(|&firm| {
+            let arrival_ms = self.transmit_to_peer(proposer, firm, sent_bytes);
+            self.get_resumption_ms(NodeId::Ledger(firm), arrival_ms)
+        }));
         let notarized = self.exchange_votes(&received, work_ms, quorum);
         let notarized = select_later_times(&notarized, &received);
         let finalized = self.exchange_votes(&notarized, work_ms, quorum);
@@ -168,10 +170,9 @@ impl Simulation {
         work_ms: u64,
         threshold: usize,
     ) -> Vec<u64> {
-        let votes = (0..)
-            .map(FirmId)
-            .zip(start_times_ms)
-            .map(|(firm, start_ms)| (firm, start_ms + work_ms));
+        let votes = (0..).map(FirmId).zip(start_times_ms).map(|(firm, start_ms)| {
+            (firm, self.get_resumption_ms(NodeId::Ledger(firm), start_ms + work_ms))
+        });
         let votes = Vec::from_iter(votes.filter(|&(firm, _)| self.is_voter(firm)));
         self.compute_quorum_times(&votes, threshold)
     }
@@ -184,7 +185,8 @@ impl Simulation {
                 let pair = (NodeId::Ledger(sender), NodeId::Ledger(recipient));
                 sent_ms + self.paths.draw_packet_delay_ms(pair, &mut self.scheduler.random)
             }));
-            *arrival_times_ms.select_nth_unstable(threshold.min(votes.len()) - 1).1
+            let time_ms = *arrival_times_ms.select_nth_unstable(threshold.min(votes.len()) - 1).1;
+            self.processes[&NodeId::Ledger(recipient)].get_resumption_ms(time_ms)
         };
         self.fixture.network.firms().map(compute_time).collect()
     }

@@ -8,6 +8,7 @@ mod keys;
 mod members;
 pub mod monitoring;
 mod operations;
+mod pauses;
 mod ports;
 mod provision;
 mod roster;
@@ -29,8 +30,10 @@ pub use curlew_operator::deployment::pid_file::PidFile;
 use curlew_operator::deployment::pid_file::stop_processes;
 pub use curlew_operator::deployment::{Layout, Node, Role};
 use curlew_rules::MemberDirectory;
+pub use curlew_timers::PausePattern;
 
 pub use self::operations::Operation;
+pub use self::pauses::run_pauses;
 pub use self::ports::PortReservation;
 pub use self::provision::Topology;
 pub use self::startup::NodeGuard;

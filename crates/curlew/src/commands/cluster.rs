@@ -11,7 +11,7 @@ use curlew_rules::{MemberDirectory, SizeClass};
 use super::arguments::{PolicyArguments, TopologyArguments, parse_size_class};
 use super::run_until_signal;
 use super::schedule::ScheduleOptions;
-use crate::cluster::{ClusterStatus, LocalCluster, Topology, stop_nodes};
+use crate::cluster::{ClusterStatus, LocalCluster, PausePattern, Topology, run_pauses, stop_nodes};
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_if_requested, print_json};
 use crate::policy::synthetic::generate_member_names;
@@ -36,6 +36,8 @@ pub enum ClusterCommand {
     },
     /// Stop nodes; their data stays
     Stop(NodeArguments),
+    /// Pause firms and members again and again, as hosts do that withhold CPU time
+    Pause(PauseArguments),
     /// Stop every node; the data stays
     Down(DirectoryArgument),
 }
@@ -76,6 +78,27 @@ pub struct NodeArguments {
     names: Vec<String>,
 }
 
+#[derive(Args)]
+pub struct PauseArguments {
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    /// A node or a firm. The selected nodes of one firm or member pause together [default: every firm]
+    #[arg(value_name = "NODE")]
+    names: Vec<String>,
+    /// Pause each party at random for 5 to 200 ms, for this percentage of the time
+    #[arg(long, value_name = "PERCENT", required_unless_present = "throttle", value_parser = clap::value_parser!(u8).range(1..100))]
+    busy_hosts: Option<u8>,
+    /// Let each party run for 20 ms in each 100 ms
+    #[arg(long, conflicts_with = "busy_hosts")]
+    throttle: bool,
+    /// The seconds until the nodes run without pauses again
+    #[arg(long, value_name = "SECONDS")]
+    duration: u32,
+    /// Fixes the times of the pauses
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
 pub async fn run_cluster_command(
     command: ClusterCommand,
     output: Option<Format>,
@@ -96,6 +119,10 @@ pub async fn run_cluster_command(
         ClusterCommand::Stop(NodeArguments { directory, names }) => {
             stop_nodes(&LocalCluster::open(&directory.path)?.select_nodes(&names)?)?;
             (directory, Some(names), "stopped")
+        }
+        ClusterCommand::Pause(arguments) => {
+            run_until_signal(run_pause(&arguments)).await?;
+            (arguments.directory, Some(arguments.names), "running")
         }
         ClusterCommand::Down(directory) => {
             let cluster = LocalCluster::open(&directory.path)?;
@@ -159,6 +186,18 @@ async fn run_start(
         print_notice!("warning: {} is running but not ready yet", node.name);
     }
     Ok(())
+}
+
+async fn run_pause(arguments: &PauseArguments) -> anyhow::Result<()> {
+    let cluster = LocalCluster::open(&arguments.directory.path)?;
+    let nodes = match arguments.names.is_empty() {
+        true => cluster.nodes().iter().filter(|node| node.firm.is_some()).cloned().collect(),
+        false => cluster.select_nodes(&arguments.names)?,
+    };
+    let busy = arguments.busy_hosts.map(|it| PausePattern::create_busy(f64::from(it) / 100.0));
+    let pauses = run_pauses(&nodes, busy.unwrap_or(PausePattern::THROTTLED), arguments.seed);
+    let duration = Duration::from_secs(arguments.duration.into());
+    tokio::time::timeout(duration, pauses).await.unwrap_or(Ok(()))
 }
 
 fn print_status(status: &ClusterStatus, format: Format) -> std::io::Result<()> {
