@@ -71,11 +71,15 @@ def sample_machine(config_files: list[Path], duration_seconds: float) -> None:
     """Prints the increase of this machine's counters as JSON."""
 
     def read_counters() -> Counter[str]:
-        return sum(map(read_node_counters, config_files), read_machine_counters())
+        counters = read_machine_counters()
+        for config_file in config_files:
+            counters.update(read_node_counters(config_file))
+        return counters
 
     start_counters = read_counters()
     time.sleep(duration_seconds)
-    increase = read_counters() - start_counters
+    increase = read_counters()
+    increase.subtract(start_counters)  # The operator would drop the empty buckets.
     increase["duration"] = round(duration_seconds * 1000)
     json.dump({socket.gethostname(): increase}, sys.stdout)
 

@@ -4,3 +4,63 @@
 
 On one machine, 20,000 payments a second take three quarters of the cores, so its tail shows only the lack of CPU. When each firm has a machine of its own,
 which stage and which machine make the slowest 1%, and at which load or fault does the network stop keeping up?
+
+## Method
+
+The full network of 12 firms, 60 auditors and 40 members ran on 21 virtual machines of 8 AMD EPYC cores: one for each firm, 8 for the gateways and one for `bench`.
+The round trip between parties was 30 ms, through tunnels that use the machines' cores. Payments had 12 keys, and the list 400,000. The build was optimized without
+link-time optimization. The hosts were shared, and their processors can differ by a factor of 2. Each figure is one run.
+
+```sh
+benchmarks/breakdown.py sample --duration 37 /etc/curlew/nodes/*/config.toml > "$(hostname).json"   # on each machine, during `curlew bench`
+benchmarks/breakdown.py report *.json
+```
+
+## The limit
+
+| resource | least that 20,000 payments a second need | how it is counted |
+| --- | --- | --- |
+| latency | 90 ms | 6 one-way delays (δ): 1 to a leader, 3 to order, 1 to accept and 1 to store the votes. No protocol with [these promises](../docs/security.md#promises) is known to need fewer. |
+| latency, with shares dealt after the draw | 170 ms | 10δ with [vote receipts](vote-receipts.md), and half of a block interval |
+| CPU | about 5 of the 160 cores | an estimate of 240 µs a payment, from the unit costs of the proof, TLS, signatures and syncs |
+| network | 150 MB/s from the busiest gateway | a quarter of the payments, with 30 KB of shares each |
+
+## Commit 7d4e4cd1
+
+| load | audited a second | p50, ms | p99, ms | p50 over the limit of 90 ms |
+| --- | --- | --- | --- | --- |
+| 400/s for 15 s | all | 419 | 566 | 4.7 |
+| 20,000/s for 40 s | all | 731 | 1,426 | 8.1 |
+| the same for 30 s; from second 10, one firm is dead and one runs 20% of the time | all | 1,109 | 1,970 | 12 |
+| 50,000/s for 20 s | 28,000 | 2,154 | over 15,000 | |
+| 100,000/s for 20 s | 28,000 | over 15,000 | | |
+
+No verdict was wrong. The run with faults followed the overload, and its first seconds were still slow.
+
+Stages at 20,000/s, in ms. A machine's figure is the p99 of its own nodes. The last 4 stages are the holders' part of `audit`.
+
+| stage | p50 at 400/s | p50 | p90 | p99 | median machine | 90% of the machines | last machine | waits for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 1 | 5 | 24 | 430 | 84 | 696 | 696 | the congestion window |
+| `ordering` | 138 | 193 | 292 | 447 | 409 | 555 | 555 | 5δ, a proposal, 3 syncs, and the ninth node twice |
+| `proof` | 2 | 13 | 41 | 156 | 71 | 284 | 284 | a core |
+| `audit` | 263 | 445 | 664 | 748 | 741 | 912 | 912 | 8δ, of which 5 are the block that records the votes |
+| `audit_delivery` | 4 | 43 | 129 | 329 | 327 | 350 | 352 | the gateway's proofs and its burst of shares |
+| `audit_storage` | 7 | 26 | 77 | 149 | 141 | 171 | 183 | the lane's other deals, and a sync |
+| `audit_acceptance` | 70 | 101 | 187 | 263 | 268 | 273 | 273 | 2δ, the last holder and the ninth witness |
+| `audit_evaluation` | 8 | 17 | 37 | 165 | 158 | 185 | 193 | the lane's other batches |
+
+Machines at 20,000/s: the median, and the range. *Busy* includes the tunnel. *Runnable* is the mean number of the nodes' threads that wait for a core.
+
+| machines | CPU busy, % | stolen, % | nodes running, cores | runnable | sent, MB/s | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 firms | 40 (36 to 56) | 17 (2 to 33) | 1.95 (1.80 to 2.83) | 1.26 (0.35 to 1.98) | 11 (9 to 13) | 21 (10 to 29) |
+| 8 of gateways | 28 (17 to 33) | 9 (1 to 56) | 1.57 (1.31 to 2.04) | 0.21 (0.13 to 6.11) | 75 (66 to 165) | 1 (1 to 15) |
+
+- **The machines mostly wait.** None is busy, and every firm has about the same p99, so the path is long for all and not for a few. Distance is 195 ms of the median. Each of the 13 hops also
+  waits for a quorum or for all holders, and with up to a third of a firm's time stolen, some member of it is always paused.
+- **The last machine** in `ordering`, `proof` and `audit` is a slower one: it lost 56% of its time. The last in `queue` has more work: the busiest member's gateway.
+- **Overload starts with the slowest gateways' machine and the busiest member**, while no machine is over 54% busy. A gateway sent at most 220 MB/s, where that member needs 375 at 50,000/s.
+  I did not separate the tunnel's limit from the congestion window's.
+
+So the first gain is fewer hops and fewer waits for all, and the second less CPU for each hop. By `perf`, gateways take 35% of the CPU, auditors 33%, ledger nodes 28% and the generator 4%.
