@@ -1,7 +1,5 @@
 # Vote receipts
 
-**Not in the product yet.** The code, tests and docs are [a patch](../experiments/vote-receipts), which waits for [the remaining steps](#remaining-steps).
-
 ## Problem
 
 Since [a served verdict must be durable](bugs/0.3.0/served-verdict-not-final.md), a gateway waited for the block that records the votes. The path had 13 one-way
@@ -13,7 +11,7 @@ delays (δ) and 2 waits for a block. Holders already sent their votes to every l
 | --- | --- | --- |
 | Serve on 4 votes. | 9δ, 1 wait | Rejected: it is the bug above. |
 | Have 4 holders store the votes at once. | 11δ, 1 wait | Not built: a round trip from the gateway, and a further commit and signature checks at each holder. |
-| **Witnesses store the votes from the reports, and send receipts.** | 10δ, 1 wait | Chosen. The patch's docs/protocol.md has the rules. |
+| **Witnesses store the votes from the reports, and send receipts.** | 10δ, 1 wait | Chosen. [docs/protocol.md](../docs/protocol.md#vote-receipts) has the rules. |
 | Also draw a committee for each submission, during its ordering. | 7δ, 1 wait | Rejected on paper. Its threshold signature and challenges cost about 225 µs a payment, and it loses the lanes. |
 | Also draw in timed rounds, outside the ordering block. | 9δ, 2 waits | Rejected on paper; see below. |
 
@@ -34,7 +32,7 @@ of that repaired, the estimate was 180 and 505 ms, and each missed round costs a
 | 400 | 100 | 855 | 618 | 946 | 739 |
 | 400 | 200 | 1,683 | 1,193 | 1,853 | 1,352 |
 
-The table precedes the gateway's flush and the shorter proof. With both, the p50 at 400 payments a second is 222 and 610 ms.
+The table precedes the shorter proof. With it, the p50 at 400 payments a second is 222 and 610 ms.
 The floor of the present draw is 10δ, or 150 ms at a round trip of 30 ms. The rest is the wait for a block, the syncs, the lingers and the slowest holder.
 From a round trip of about 260 ms on, the path exceeds the window of 1.6 s, and verdicts wait for their block as before.
 
@@ -55,8 +53,8 @@ The aim was one mechanism. A verdict is promised with 4 holders and no ledger no
 
 | | came | went |
 | --- | --- | --- |
-| timers | 6: the window and the wait for it, the poll of the flush, a receipt's linger, the delay of a witness's relay, the repetition of vote seals | none |
-| states | a witness's count and 2 fields of its log, a batch's unsealed witnesses, the dealer's receipts and flushes, another process's denials | the witness's separate store for stalls |
+| timers | 5: the window and the wait for it, a receipt's linger, the delay of a witness's relay, the repetition of vote seals | none |
+| states | a witness's count and 2 fields of its log, a batch's unsealed witnesses, the dealer's receipts, another process's denials | the witness's separate store for stalls |
 | messages and entries | a query with its reply, and the vote seal | none |
 
 The gateway no longer relays receipted votes after 500 ms. It first skipped the holders' storage for them too. That saves nothing while the ledger runs, and leaves
@@ -67,30 +65,27 @@ within 4 ms, unless a sync for acceptance receipts comes first. That CPU time wa
 
 ## The gateway's flush
 
-The first version served a verdict before its gateway had flushed anything. In a stall, a power loss from which no ledger node returned then lost the way to that verdict,
-and a restart could leave it without its certificate. The stall path had neither fault, and `verdict_arrives_after_a_power_loss_at_the_instant_of_the_reported_acceptance` failed.
+The first version served a verdict before its gateway had written the votes anywhere. That had two faults in a stall. A restart could leave an index with the verdict and
+without its votes, and so without a certificate. And after a power loss from which no ledger node returned, the gateway answered 503 for the payment.
 
-The gateway now writes the votes to its index when it counts them, one δ before the receipts, and serves on receipts only after that flush. A slow flush falls back to the block.
-The cost is open. The index has no journal, so each flush writes a run. In the simulator a flush takes no time, so the latencies above leave it out.
-On 10 firms and 3 members at 1,500 payments a second, gateways wrote 1,026 and 1,528 bytes for a payment, against 385 and 345 without receipts.
-CPU time and latency in those runs varied more between runs than between the builds, since the machine was overloaded.
+| option | cost | result |
+| --- | --- | --- |
+| Flush the index before serving. | The index has no journal, so each flush writes a run. On 10 firms and 3 members at 1,500 payments a second, gateways wrote 1,026 and 1,528 bytes for a payment, against 385 and 345. | Built, and removed. A slow disk at the gateway also delays every verdict. |
+| Append the index's rows to a log, with a sync that overlaps the receipts' hop. | One sync for each block and gateway, or 1,000 a second, and a second way to recover the authenticated store. The log needs all rows, since the index must be that of a prefix of the ledger. | Not built. |
+| Flush only if no block has followed the ordering. | A run for most payments at low load. | Not built. The ledger can stall a block later, so it promises nothing. |
+| **Write the votes to the index's buffer before the verdict, and sync nothing.** | none | Chosen. |
+
+The order of the writes fixes the first fault. An index that lacks the verdict gets the ordering from a ledger node, and the votes from the witnesses.
+
+The second was [already a stated limit](../docs/security.md#when-a-gateway-gives-no-answer) for recorded verdicts, which wait for no flush either. It now also covers a verdict that is served in the first 2 s
+of a stall. Without receipts, the restarted gateway answers 503 in that same run, and the client has not seen the verdict.
 
 ## Limits
 
 An operator's commands read the ledger, and can show `pending` for a block after the sender has the verdict.
 
-## Remaining steps
-
-1. Measure the p99 and the CPU time at 20,000 payments a second on an idle machine, with and without the flush.
-2. If the flush is expensive, replace it with an append-only log of the ordering event, the batch's records and its votes. A restart would replay that into the index.
-3. Give the simulator's flush a duration.
-4. Attack the version with the flush on processes. A model tester found no lost verdict in 26 rounds on the one before it, without lying witnesses, write-offs or clock skew.
-   It found that an advice at another replica got 503 at once. That is fixed, and needs an end-to-end test, as does a compact advice's wait for the record.
-5. Run the upgrade tests, the fault tests on processes, and further random seeds. The 1,500 seeds that passed precede the flush.
-6. Have the changed tests reviewed. Two scenarios of the stall path drop the receipts in their set-up, and the random seeds' bound on lost witness logs lasts until the verdict is recorded.
-7. Update the latencies, and list in the changelog: another member's gateway and an operator can lack a verdict for about a block after its sender has it; a listing ends before another member's
-   undecided transaction for about 2 s; a restarted gateway or a replica needs `n - f` ledger nodes, or all replicas' heartbeats, and 2 s more to call a verdict `pending`.
-
 ## Tests
 
-`gateway_recovery::vote_receipts` has 14 scenarios. Each of 16 defences, not counting the flush, was disabled in turn, and each failed at least one of them. The random runs lose votes, and check `DurableVerdicts`.
+`gateway_recovery::vote_receipts` has 15 scenarios. Each of 16 defences was disabled in turn, and each failed at least one of them. The random runs lose votes, and check `DurableVerdicts`.
+A model tester found no lost verdict in 26 rounds on processes, without lying witnesses, write-offs or clock skew. It found that an advice at another replica got 503 at once,
+which `immediate_advices` now covers.

@@ -1,15 +1,21 @@
 //! Stores the [votes](curlew_messages::verdict_votes) of verdicts that a gateway serves before the
 //! ledger records them, and passes them on to the ledger and to the member's other gateway processes.
 
-use curlew_messages::NodeId;
 use curlew_messages::message::Message;
 use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::{HeldBatch, select_votes};
+use curlew_messages::{IndexSet, NodeId};
 use curlew_rules::MemberId;
 
 use crate::Auditor;
+use crate::shares::ShareSet;
 
 impl Auditor {
+    /// Returns the transactions for whose verdicts the open `record` of a batch has the votes.
+    pub fn read_stored_verdicts(record: &[u8]) -> Option<IndexSet> {
+        Some(ShareSet::from_open_record(record).ok()?.verdict_votes.indices)
+    }
+
     /// Stores the `votes` that the process `sender` of `member` has counted for `batch`. A member gets at
     /// most one failed signature check for each own batch.
     pub(crate) fn store_votes(

@@ -203,6 +203,9 @@ impl Gateway {
             (_, Message::VotesStored(batch, indices)) => {
                 self.durability_context().handle_votes_stored(sender, batch, indices)
             }
+            (NodeId::Ledger(firm), Message::StoredVotes(batches)) => {
+                self.durability_context().handle_stored_votes(now_ms, firm, batches)
+            }
             (NodeId::Ledger(firm), Message::Pruned(event)) => {
                 self.ledger.catch_up.add_offer(firm, event)
             }
@@ -272,6 +275,7 @@ impl Gateway {
         if self.submissions.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
             self.submissions.count_queued_votes(now_ms, &mut self.ledger);
         }
+        self.durability_context().serve_receipted_verdicts(now_ms)?;
         self.replica_context().publish_due_updates(now_ms)?;
         self.replica_context().advance_replicas(now_ms)?;
         self.set_timers();

@@ -44,15 +44,18 @@ impl Gateway {
     }
 
     /// Returns the highest ordered position that is neither accepted nor refused, or before which a
-    /// replica's page can end because another process may have served its verdict.
+    /// page can end because another process may have served its verdict.
     pub fn get_last_undecided_position(&self) -> Option<u64> {
-        let unverified = match self.get_recovery() {
+        let (recovery, index_writer) = (self.get_recovery(), &self.ledger.index_writer);
+        let unverified = match recovery {
             Recovery::Replicated { verified_position, .. } => {
                 (verified_position.max(1)..self.ledger.next_position()).next_back()
             }
             _ => None,
         };
-        unverified.or_else(|| self.ledger.index_writer.get_last_undecided_position())
+        let recent =
+            index_writer.find_last_pending_position(|sender, it| recovery.is_recent(sender, it));
+        unverified.max(recent).max(index_writer.get_last_undecided_position())
     }
 
     /// The height of the last block processed.
@@ -134,6 +137,12 @@ impl Gateway {
     /// Returns the certificate parts that the gateway holds in memory for `position`.
     pub fn collect_evidence(&self, position: u64) -> Evidence {
         self.reader().collect_evidence(position)
+    }
+
+    /// Whether this process has dealt `position` and counted its verdict, and the ledger has yet to record that.
+    pub fn is_unrecorded(&self, position: u64) -> bool {
+        let own_batch = self.submissions.find_own_batch(position);
+        own_batch.is_some_and(|(batch, index)| batch.get_unrecorded().contains(index))
     }
 
     /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.

@@ -15,7 +15,7 @@ use curlew_messages::maintenance::reaudit::Recording;
 use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
 use curlew_messages::{IndexSet, Outcomes};
-use curlew_rules::BarReason;
+use curlew_rules::{BarReason, MemberId};
 use curlew_segments::TaggedTransaction;
 
 use crate::date_ranges::DateRanges;
@@ -304,6 +304,21 @@ impl IndexWriter {
             record
                 .positions()
                 .rfind(|&position| record.get_state(position) == PaymentState::Pending)
+        })
+    }
+
+    /// Returns the highest accepted position without a verdict for which `is_selected` holds, given its sender.
+    pub fn find_last_pending_position(
+        &self,
+        is_selected: impl Fn(MemberId, u64) -> bool,
+    ) -> Option<u64> {
+        self.cache.values().rev().find_map(|record| {
+            let pending = record.accepted
+                - record.statements
+                - record.verdicts.indices()
+                - record.written_off;
+            let positions = pending.iter().map(|index| record.first_position + index as u64);
+            positions.last().filter(|&position| is_selected(record.member, position))
         })
     }
 

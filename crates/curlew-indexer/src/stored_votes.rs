@@ -15,15 +15,15 @@ use crate::index::{Index, Table};
 
 pub(crate) const KEY: &[u8] = b"stored-votes";
 
-/// One row of the index. It is empty unless the ledger is stalled or late.
+/// One row of the index. It has the batches from their first served verdict until their settlement.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StoredVotes {
     /// By first position.
     batches: BTreeMap<u64, VerdictVotes>,
     #[serde(skip)]
-    has_additions: bool,
+    has_changes: bool,
     #[serde(skip)]
-    has_removals: bool,
+    is_flush_requested: bool,
 }
 
 impl Stored<'_> for StoredVotes {
@@ -46,7 +46,12 @@ impl StoredVotes {
             }
         }
         stored.indices |= indices;
-        self.has_additions |= !new_indices.is_empty();
+        self.has_changes |= !new_indices.is_empty();
+    }
+
+    /// Makes the next [`Self::write_changes`] start a flush.
+    pub fn request_flush(&mut self) {
+        self.is_flush_requested = true;
     }
 
     /// Returns the votes on the transaction at `position`, unless the ledger has recorded its verdict.
@@ -64,29 +69,28 @@ impl StoredVotes {
     /// Removes the votes whose verdicts `event` records.
     pub fn apply_event(&mut self, event: &Event) {
         match event {
-            Event::Settled { batch } => self.has_removals |= self.batches.remove(batch).is_some(),
+            Event::Settled { batch } => self.has_changes |= self.batches.remove(batch).is_some(),
             Event::Voted { batch, verdicts, .. } => {
                 if let Some(stored) = self.batches.get_mut(batch) {
                     stored.indices = stored.indices - verdicts.indices();
-                    self.has_removals = true;
+                    self.has_changes = true;
                 }
             }
             _ => {}
         }
     }
 
-    /// Writes the changes to `index`, and has new votes flushed at once.
+    /// Writes the changes to `index`.
     pub fn write_changes(&mut self, index: &Index) -> io::Result<()> {
         if !self.batches.is_empty() {
             // A start from a segment skips the events of the batches below its floor.
             let floor_position = index.get_coverage()?.get_floor().position;
-            self.has_removals |= self.batches.extract_if(..floor_position, |_, _| true).count() > 0;
+            self.has_changes |= self.batches.extract_if(..floor_position, |_, _| true).count() > 0;
         }
-        let has_additions = std::mem::take(&mut self.has_additions);
-        if std::mem::take(&mut self.has_removals) || has_additions {
+        if std::mem::take(&mut self.has_changes) {
             index.write(vec![(Table::Progress, KEY.to_vec(), self.to_stored())])?;
         }
-        if has_additions {
+        if std::mem::take(&mut self.is_flush_requested) {
             index.request_flush();
         }
         Ok(())

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::report::{Acknowledgement, Vote};
+use curlew_messages::shards::ReplicaId;
 use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::{ReceiptReport, get_witness_quorum};
-use curlew_messages::{IndexSet, Outcomes};
+use curlew_messages::{IndexSet, NodeId, Outcomes};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,9 @@ pub(crate) struct OpenBatch {
     /// The transactions that each witness has reported in place of a seal.
     #[serde(with = "curlew_messages::codec::since_v3")]
     reported_receipts: BTreeMap<FirmId, IndexSet>,
+    /// Those of `witnesses` that may send vote receipts, and have not sealed them.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(crate) vote_witnesses: Vec<FirmId>,
 }
 
 /// What the end of a batch's acknowledgements shows.
@@ -97,11 +101,17 @@ impl OpenBatch {
             announced_verdicts: IndexSet::default(),
             has_new_vote: false,
             reported_receipts: BTreeMap::new(),
+            vote_witnesses: Vec::new(),
         }
     }
 
     pub(crate) fn assign(&mut self, assignment: IndexedAssignment, witnesses: Vec<FirmId>) {
         (self.verifications.assignment, self.witnesses) = (Arc::new(assignment), witnesses);
+    }
+
+    /// Returns the process that has submitted the batch.
+    pub(crate) fn get_gateway(&self) -> NodeId {
+        NodeId::from_replica(self.member, ReplicaId::from_session(self.session))
     }
 
     pub(crate) fn acceptance(&self) -> Option<Acceptance> {
@@ -165,6 +175,12 @@ impl OpenBatch {
     /// Whether closing the batch would refuse a transaction that is not barred.
     pub(crate) fn has_undecided_transaction(&self) -> bool {
         !self.is_closed && self.verifications.get_accepted() != self.verifications.admitted
+    }
+
+    /// Whether a verdict that the ledger lacks can have a quorum of vote receipts, now or later.
+    pub(crate) fn needs_vote_seals(&self) -> bool {
+        let spare_count = self.witnesses.len() - get_witness_quorum(self.witnesses.len());
+        self.vote_witnesses.len() > spare_count && !self.get_undecided().is_empty()
     }
 
     /// Marks the batch as expiring, which makes its witnesses stop their receipts and seal it.

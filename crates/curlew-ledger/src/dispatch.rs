@@ -83,6 +83,14 @@ impl Ledger {
                     state.batches.entry(batch).and_modify(|batch| batch.apply_seal(firm));
                 }
             }
+            EntryBody::VoteSeal(Seal { firm, batches }) => {
+                for batch in batches {
+                    state
+                        .batches
+                        .entry(batch)
+                        .and_modify(|it| it.vote_witnesses.retain(|&it| it != firm));
+                }
+            }
             EntryBody::ReceiptReport(report) => {
                 if reported.has_capacity(report.batch)
                     && state.apply_receipt_report(network, &report)

@@ -171,6 +171,9 @@ impl Ledger {
         let witnesses = list_witnesses(&self.network);
         for (batch, assignment) in self.state.batches.values_mut().rev().zip(assignments) {
             batch.assign(assignment, witnesses.clone());
+            if self.network.protocol().has_vote_receipts {
+                batch.vote_witnesses.clone_from(&witnesses);
+            }
         }
         self.migrate_state();
     }

@@ -33,8 +33,10 @@ impl Ledger {
     /// new batches then have witnesses, and the wait might never end.
     pub fn take_epoch_request(&mut self) -> Option<Vec<LedgerNode>> {
         let State { batches, is_epoch_request_due, .. } = &mut self.state;
-        let needs_seals =
-            |batch: &OpenBatch| !batch.witnesses.is_empty() && batch.has_undecided_transaction();
+        let needs_seals = |batch: &OpenBatch| {
+            !batch.witnesses.is_empty() && batch.has_undecided_transaction()
+                || batch.needs_vote_seals()
+        };
         let must_wait = || self.network.is_epoch_pending() && batches.values().any(needs_seals);
         (*is_epoch_request_due && !must_wait()).then(|| {
             *is_epoch_request_due = false;

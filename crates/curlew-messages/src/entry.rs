@@ -188,6 +188,8 @@ pub enum EntryBody {
     HistoryReport(HistoryReport),
     /// From a ledger node.
     Activation(ProtocolVersion, Activation),
+    /// From a ledger node: seals its vote receipts.
+    VoteSeal(#[serde(deserialize_with = "codec::since_v4::deserialize_variant")] Seal),
 }
 
 impl EntryBody {
@@ -201,7 +203,7 @@ impl EntryBody {
             Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
-            Self::Seal(seal) => NodeId::Ledger(seal.firm),
+            Self::Seal(seal) | Self::VoteSeal(seal) => NodeId::Ledger(seal.firm),
             Self::ReceiptReport(report) => NodeId::Ledger(report.firm),
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::HistoryReport(report) => NodeId::Ledger(report.firm),
@@ -223,11 +225,12 @@ impl EntryBody {
     /// Whether the entry is on the path of a payment. Its author sends it to every ledger node, so it
     /// reaches the next leader, and each witness, in one hop.
     pub fn is_broadcast(&self) -> bool {
-        match self {
-            Self::Submission(_) | Self::ShardClaim(_) => true,
-            Self::Report(report) if !report.votes.is_empty() => true,
-            _ => self.is_evidence(),
-        }
+        matches!(self, Self::Submission(_) | Self::ShardClaim(_)) || self.is_witnessed()
+    }
+
+    /// Whether witnesses count the entry: it is evidence, or a report with votes.
+    pub fn is_witnessed(&self) -> bool {
+        matches!(self, Self::Report(report) if !report.votes.is_empty()) || self.is_evidence()
     }
 
     /// Whether the entry acknowledges or attests a share.
@@ -307,7 +310,9 @@ impl Entry {
                 return signed.to_claim(network).filter(|claim| claim.signature == self.signature);
             }
             // A node keeps its previous key until the next epoch, and that epoch waits for seals.
-            EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
+            EntryBody::Seal(seal) | EntryBody::VoteSeal(seal) => {
+                network.get_running_ledger_key(seal.firm)
+            }
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
             body => match body.author() {

@@ -104,10 +104,11 @@ pub enum Message<'a> {
     ),
     /// From an auditor to a gateway: its votes on that member's transactions.
     Votes(Vec<SignedVote>),
-    /// From a gateway to a holder: the [votes to store](crate::verdict_votes) with the batch at this
-    /// position.
+    /// From a gateway to a holder or a witness: the [votes to store](crate::verdict_votes) with the batch
+    /// at this position.
     StoreVotes(u64, Vec<SignedVote>),
-    /// From a holder: the transactions of a batch for which 4 matching votes are durable.
+    /// From a holder or, as a *vote receipt*, from a witness: the transactions of a batch for which 4
+    /// matching votes are durable.
     VotesStored(u64, IndexSet),
     /// From a gateway to an auditor: asks for its unsettled batches of that member.
     GetHeldBatches {
@@ -306,6 +307,16 @@ pub enum Message<'a> {
     Ping(u64),
     /// From an auditor: the reply to [`Self::Ping`], with the same value.
     Pong(u64),
+    /// From a gateway to a witness: asks for the votes that it stores with the batches at these positions.
+    GetStoredVotes(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<u64>,
+    ),
+    /// From a witness: the reply to [`Self::GetStoredVotes`] for the unsettled batches, unverified.
+    StoredVotes(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<(u64, Vec<SignedVote>)>,
+    ),
 }
 
 /// The number of writes to a gateway's advice log, under randomized authenticated encryption with its

@@ -107,6 +107,8 @@ define_protocol_config! {
     always_requires_all_seats: bool = false, V4 => true;
     /// Witnesses' receipt reports close a batch, and relayed votes and barred batches advance it.
     has_receipt_reports: bool = false, V3 => true;
+    /// Witnesses confirm a batch's votes, and an epoch waits until they have sealed those receipts.
+    has_vote_receipts: bool = false, V4 => true;
 
     // Screening.
 

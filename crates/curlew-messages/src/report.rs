@@ -46,6 +46,11 @@ impl Vote {
             && index.and_then(|index| self.outcomes.get(index)) == Some(verdict.outcome)
     }
 
+    /// Returns the proof root and the policy version. Only votes that agree on both count together.
+    pub fn get_subject(&self) -> (Digest, u64) {
+        (self.proof_root, self.policy_version)
+    }
+
     fn compute_leaf(&self) -> Digest {
         codec::hash("report/vote", self)
     }

@@ -1,7 +1,7 @@
 //! The signed votes on verdicts that the ledger has not recorded.
 //!
-//! A gateway serves such a verdict only after 4 of its holders have stored its votes. Any 4 other
-//! replies from the 7 seats therefore include one that has them.
+//! A gateway serves such a verdict only after n - f witnesses or 4 of its holders have stored its votes.
+//! As many replies of the same kind of node therefore include one that has them.
 
 use curlew_crypto::{InvalidSignature, Seat};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,7 @@ impl VerdictVotes {
         mut votes: Vec<SignedVote>,
         find_seat: impl Fn(usize, AuditorId) -> Option<Seat>,
     ) -> Result<bool, InvalidSignature> {
-        let get_subject =
-            |it: &SignedVote| (it.vote.batch, it.vote.proof_root, it.vote.policy_version);
+        let get_subject = |it: &SignedVote| (it.vote.batch, it.vote.get_subject());
         let Some(subject) = votes.first().map(get_subject) else { return Ok(false) };
         let (mut tallies, mut verdicts) = ([Tally::default(); MAX_BATCH_SIZE], Outcomes::default());
         votes.retain(|signed| get_subject(signed) == subject);

@@ -11,12 +11,12 @@ use crate::{FirmId, IndexSet, Network};
 pub const MAX_EXPIRED_BATCH_COUNT: usize = 512;
 
 /// States that a witness sends no further receipt for `batches`, and that the ledger has accepted
-/// all that it did receipt.
+/// all that it did receipt. As a vote seal, it states that of its vote receipts and the ledger's verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// The witness's firm.
     pub firm: FirmId,
-    /// The first positions of expiring batches.
+    /// The first positions of the batches.
     #[serde(deserialize_with = "deserialize_bounded::<MAX_EXPIRED_BATCH_COUNT, _, _>")]
     pub batches: Vec<u64>,
 }

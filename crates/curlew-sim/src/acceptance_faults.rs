@@ -103,7 +103,7 @@ impl Simulation {
     }
 
     /// Makes a witness log survive each later crash at which its loss would exceed the promised bound for
-    /// an undecided transaction. The node's other files are lost as usual.
+    /// a transaction that is undecided or lacks its verdict. The node's other files are lost as usual.
     pub fn enforce_log_loss_bound(&mut self) {
         self.has_log_loss_bound = true;
     }
@@ -112,6 +112,7 @@ impl Simulation {
     pub(crate) fn may_lose_log(&self, firm: FirmId) -> bool {
         let is_undecided = |it: &BatchTruth| {
             !it.is_closed && (it.get_accepted() | it.batch.barred).len() < it.records.len()
+                || !it.is_settled && !(it.get_accepted() - it.verdicts.indices()).is_empty()
         };
         // Every loss that counts for a later batch also counts for the oldest one.
         let oldest = self.batches().iter().find(|(_, truth)| is_undecided(truth));

@@ -147,6 +147,8 @@ impl Config {
 pub enum PlantedBug {
     /// Auditors acknowledge shares before the disk sync.
     EarlyAcknowledgement,
+    /// Witnesses send their receipts without writing their logs.
+    UnloggedReceipts,
     /// Auditors never erase a record.
     SkippedErasure,
     /// Auditors corrupt their answers.

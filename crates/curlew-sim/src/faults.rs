@@ -33,6 +33,8 @@ pub enum Fault {
     /// Every mempool drops the auditors' acknowledgements and attestations, and the witnesses of these
     /// firms do not see them either. Only the other witnesses can then have them ordered.
     EvidenceLoss(Vec<FirmId>),
+    /// Every mempool drops the entries that have only votes, also relayed ones. The witnesses still see them.
+    VoteLoss,
 }
 
 /// A fault in effect, for [`Simulation::end_fault`].
@@ -53,7 +55,7 @@ impl Simulation {
                 Fault::Crash(nodes, _) => nodes.contains(&NodeId::Auditor(id)),
                 Fault::Pause(node) => *node == NodeId::Auditor(id),
                 Fault::Isolation(_) | Fault::OneWayPartition(..) | Fault::EvidenceLoss(_) => true,
-                Fault::LedgerStall => false,
+                Fault::LedgerStall | Fault::VoteLoss => false,
             };
         }
         self.faults.push(Some(ActiveFault { fault, start_ms: self.scheduler.now_ms }));
@@ -72,7 +74,7 @@ impl Simulation {
             Fault::OneWayPartition(senders, recipients) => {
                 (std::cmp::min_by_key(senders, recipients, Vec::len), HistoryFault::Unreachable)
             }
-            Fault::EvidenceLoss(_) => return,
+            Fault::EvidenceLoss(_) | Fault::VoteLoss => return,
             Fault::LedgerStall => return self.record_fault(start_ms, HistoryFault::LedgerStall),
         };
         for node in nodes {
@@ -127,7 +129,7 @@ impl Simulation {
                 self.set_blocked(senders, recipients, is_beginning);
             }
             Fault::LedgerStall => update_count(&mut self.consensus.stall_count),
-            Fault::EvidenceLoss(_) => {}
+            Fault::EvidenceLoss(_) | Fault::VoteLoss => {}
         }
         self.update_connections();
         self.wake_schedulers();

@@ -24,6 +24,8 @@ pub struct RunResult {
     pub block_count: usize,
     /// The number of committed moves of a row.
     pub moved_count: usize,
+    /// The number of verdicts that were served before the ledger had them, with their votes at n - f witnesses.
+    pub receipted_count: usize,
     /// Whether the faults were within the bounds under which every job must finish.
     pub is_within_bounds: bool,
     /// The virtual time at the end.
@@ -79,6 +81,7 @@ impl Simulation {
             history,
             block_count,
             moved_count,
+            receipted_count: self.monitor.receipted_count,
             is_within_bounds,
             duration_ms,
         }

@@ -360,9 +360,12 @@ impl Simulation {
             page.next = further.next;
         }
         let recovery = match recovery {
-            Recovery::Replicated { member, .. } if !is_current => {
-                Recovery::Replicated { member, verified_position: 0, timeout_position: 0 }
-            }
+            Recovery::Replicated { member, .. } if !is_current => Recovery::Replicated {
+                member,
+                verified_position: 0,
+                timeout_position: 0,
+                recent_position: 0,
+            },
             recovery => recovery,
         };
         let page = recovery.truncate_page(page, from).ok()?;

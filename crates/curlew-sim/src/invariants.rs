@@ -25,6 +25,9 @@ pub enum Invariant {
     ReplicasAgree,
     /// An accepted transaction is on the disks of 6 holders, less liars and lost disks.
     DurableAcceptance,
+    /// A served verdict is on the ledger, or its votes are on the disks of n - f witnesses or 4 holders, less
+    /// liars and lost disks.
+    DurableVerdicts,
     /// The ledger accepts one transaction for each payment.
     SingleAcceptance,
     /// Honest auditors sign one outcome for a transaction, and only if the ledger accepts it under
@@ -75,6 +78,9 @@ impl fmt::Display for Violation {
 pub(crate) struct Monitor {
     pub violations: Vec<Violation>,
     pub staleness: crate::staleness::Staleness,
+    /// The positions whose verdicts a client has got, and how many of those rested on witnesses then.
+    pub served_positions: BTreeSet<u64>,
+    pub receipted_count: usize,
     accepted_tags: BTreeSet<Tag>,
     /// The first honest vote on each position.
     honest_votes: BTreeMap<u64, (Digest, Outcome)>,

@@ -72,6 +72,8 @@ pub(crate) struct MempoolAccess {
     pub now: Instant,
     /// Whether [`Fault::EvidenceLoss`](crate::Fault::EvidenceLoss) drops evidence after its admission.
     pub drops_evidence: bool,
+    /// Whether [`Fault::VoteLoss`](crate::Fault::VoteLoss) does that with votes.
+    pub drops_votes: bool,
     /// Whether an admitted entry requires a poll of the scheduler.
     pub needs_poll: bool,
 }
@@ -202,9 +204,11 @@ impl Host for SimulatedHost {
 
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
         let mut access = self.mempool.lock();
-        let MempoolAccess { node, now, drops_evidence, needs_poll } =
+        let MempoolAccess { node, now, drops_evidence, drops_votes, needs_poll } =
             access.as_mut().expect("a server submits entries only while it handles input");
-        if *drops_evidence && codec::decode::<Entry>(&entry).is_ok_and(|it| it.body.is_evidence()) {
+        if *drops_evidence && codec::decode::<Entry>(&entry).is_ok_and(|it| it.body.is_evidence())
+            || *drops_votes && crate::vote_faults::is_vote_entry(&entry)
+        {
             return true;
         }
         let entry = curlew_ordering::Entry::new(entry);

@@ -49,6 +49,7 @@ mod store;
 mod totals;
 mod truth;
 mod vault;
+mod vote_faults;
 mod voting;
 mod witness;
 mod workload;

@@ -172,6 +172,7 @@ impl Simulation {
             node: self.ordering.nodes.remove(&firm).expect("only a running process gets input"),
             now: self.ordering.to_instant(self.now_ms()),
             drops_evidence: self.is_evidence_dropped(),
+            drops_votes: self.are_votes_dropped(),
             needs_poll: false,
         });
         let output = function(self);

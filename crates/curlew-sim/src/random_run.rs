@@ -20,6 +20,7 @@ use crate::acceptance_faults::{add_evidence_losses, configure_acceptance_faults}
 use crate::members::add_member_changes;
 use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::random_replicas::add_replica_faults;
+use crate::vote_faults::add_vote_losses;
 use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
 
 /// Actions with their times, in any order.
@@ -120,6 +121,11 @@ fn run_random_schedule(
     }
     if replica_count > 1 {
         add_replica_faults(&simulation.config, &mut schedule, &mut random);
+    }
+    let mut vote_random = ChaCha8Rng::seed_from_u64(seed);
+    vote_random.set_stream(5);
+    if has_faults && vote_random.random_ratio(1, 3) {
+        add_vote_losses(&simulation.config, &mut schedule, &mut vote_random);
     }
     let mut schedule: Vec<_> = schedule.into_iter().enumerate().collect();
     schedule.sort_by_key(|&(_, (time_ms, _))| time_ms);

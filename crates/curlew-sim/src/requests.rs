@@ -223,6 +223,9 @@ impl Simulation {
     }
 
     fn record_state(&mut self, handle: RequestHandle, index: usize, state: Option<PaymentState>) {
+        if let Some(PaymentState::Accepted { position, outcome: Some(_), .. }) = state {
+            self.check_served_verdict(position);
+        }
         let PaymentRecord { member, payment_id, .. } = &self.client.payments[index].record;
         let (member, payment_id) = (member.clone(), payment_id.clone());
         self.record_response(handle, HistoryEvent::State { member, payment_id, state });

@@ -1,5 +1,7 @@
 //! A ledger node's witness and its log.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use curlew_crypto::Seat;
 use curlew_ledger::witness::{LogWrite, Witness, WitnessInput};
@@ -8,11 +10,12 @@ use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::message::Message;
 use curlew_messages::witness::Seal;
-use curlew_messages::{MAX_BATCH_SIZE, NodeId, codec};
+use curlew_messages::{IndexSet, MAX_BATCH_SIZE, NodeId, codec};
 use rand::Rng;
 
 use crate::scheduler::Input;
-use crate::{DiskState, Simulation};
+use crate::vote_faults::is_vote_entry;
+use crate::{DiskState, PlantedBug, Simulation};
 
 /// The most blocks that a restarted ledger node executes again.
 const MAX_REPLAYED_BLOCK_COUNT: usize = 128;
@@ -29,14 +32,20 @@ pub(crate) struct WitnessNode {
     pub has_lost_log: bool,
     /// The ledger's next position when a crash last removed records of `log`.
     pub log_loss_position: u64,
+    /// By batch, the transactions whose votes were synced to `log`.
+    pub stored_verdicts: BTreeMap<u64, IndexSet>,
     unsynced_write: Option<LogWrite>,
 }
 
 impl WitnessNode {
     fn sync_log(&mut self) {
-        if let Some(LogWrite { record, replaces_log }) = self.unsynced_write.take() {
-            self.log.retain(|_| !replaces_log);
-            self.log.push(record);
+        if let Some(write) = self.unsynced_write.take() {
+            if write.replaces_log {
+                (self.log, self.stored_verdicts) = Default::default();
+            }
+            self.stored_verdicts
+                .extend(write.list_verdicts().expect("the witness encoded its record"));
+            self.log.push(write.record);
         }
     }
 
@@ -100,6 +109,7 @@ impl Simulation {
             self.run_double_signers(report);
         }
         if self.config.is_byzantine(sender) {
+            self.deny_stored_votes(firm, entries);
             return self.run_faulty_witness(firm, entry.map(|(entry, _)| entry));
         }
         entries.retain(|_| !self.is_uninformed(firm));
@@ -124,22 +134,42 @@ impl Simulation {
         let (entries, timeout_ms) = (machine.poll_entries(), machine.poll_timeout());
         let is_replaying = node.is_replaying && node.height < height;
         if write.is_some() {
-            node.unsynced_write = write;
+            node.unsynced_write =
+                write.filter(|_| !self.config.has_bug(PlantedBug::UnloggedReceipts));
             self.schedule_work(sender, Input::DiskSynced);
         }
         if is_replaying {
             let time_ms = self.scheduler.draw_time(self.config.block_interval_ms / 2);
             self.set_timer(sender, time_ms);
         }
-        entries.into_iter().for_each(|entry| self.submit_entry(firm, entry));
+        for entry in entries {
+            if !(self.are_votes_dropped() && is_vote_entry(&entry)) {
+                self.submit_entry(firm, entry);
+            }
+        }
         frames.into_iter().for_each(|(recipient, frame)| self.send_frame(sender, recipient, frame));
         if let Some(timeout_ms) = timeout_ms {
             self.finish_round(sender, Vec::new(), timeout_ms);
         }
     }
 
-    /// Receipts whole batches to each holder under whichever root it acknowledges, submits no
-    /// evidence, and seals every batch at once or never. It may tell gateways that every first seat is late.
+    /// Denies all votes that the queries among `inputs` ask for.
+    fn deny_stored_votes(&mut self, firm: FirmId, inputs: Vec<WitnessInput>) {
+        for input in inputs {
+            if let WitnessInput::VoteQuery(gateway, batches) = input {
+                let denials = batches.into_iter().map(|batch| (batch, Vec::new())).collect();
+                self.send_frame(
+                    NodeId::Ledger(firm),
+                    gateway,
+                    Message::StoredVotes(denials).to_frame(),
+                );
+            }
+        }
+    }
+
+    /// Receipts whole batches to each holder under whichever root it acknowledges, and confirms all their
+    /// votes at once. It submits no evidence and no vote, and seals every batch at once or never. It may tell
+    /// gateways that every first seat is late.
     fn run_faulty_witness(&mut self, firm: FirmId, entry: Option<Entry>) {
         if let Some(EntryBody::Report(report)) = entry.map(|entry| entry.body) {
             let indices = (0..MAX_BATCH_SIZE).collect();
@@ -147,6 +177,11 @@ impl Simulation {
                 .map(|item| (item.batch, Acceptance { proof_root: item.proof_root, indices }));
             let frame = Message::Receipts(receipts.collect()).to_frame();
             self.send_frame(NodeId::Ledger(firm), NodeId::Auditor(report.auditor), frame);
+            for item in &report.acknowledgements {
+                let Some(truth) = self.batches().get(&item.batch) else { continue };
+                let frame = Message::VotesStored(item.batch, indices).to_frame();
+                self.send_frame(NodeId::Ledger(firm), truth.batch.get_gateway(), frame);
+            }
         }
         let height = self.blocks().len();
         if std::mem::replace(&mut self.witnesses[usize::from(firm.0)].height, height) != height {
@@ -159,8 +194,16 @@ impl Simulation {
                 let frame = Message::LateSeats(batch, seats).to_frame();
                 self.send_frame(NodeId::Ledger(firm), gateway, frame);
             }
-            if !batches.is_empty() && !faults.is_some_and(|faults| faults.withholds_seals) {
+            if faults.is_some_and(|faults| faults.withholds_seals) {
+                return;
+            }
+            if !batches.is_empty() {
                 self.add_entry(self.fixture.sign_entry(EntryBody::Seal(Seal { firm, batches })));
+            }
+            if self.network().is_epoch_pending() {
+                let unsettled = self.batches().iter().filter(|(_, truth)| !truth.is_settled);
+                let seal = Seal { firm, batches: unsettled.map(|(&batch, _)| batch).collect() };
+                self.add_entry(self.fixture.sign_entry(EntryBody::VoteSeal(seal)));
             }
         }
     }

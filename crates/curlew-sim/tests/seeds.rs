@@ -26,6 +26,7 @@ fn assert_seeds_pass(first_seed: u64) -> Vec<RunResult> {
     assert!(has_nonzero(|result| result.report.daily_verdict_count));
     assert!(has_nonzero(|result| result.report.reaudit_verdict_count));
     assert!(has_nonzero(|result| result.moved_count));
+    assert!(has_nonzero(|result| result.receipted_count));
     assert!(results.iter().any(|result| result.is_within_bounds));
     results
 }
@@ -106,6 +107,7 @@ macro_rules! test_planted_bugs {
 
 test_planted_bugs! {
     early_acknowledgement_is_detected: EarlyAcknowledgement => DurableAcceptance;
+    unlogged_receipts_are_detected: UnloggedReceipts => DurableVerdicts;
     skipped_erasure_is_detected: SkippedErasure => RefusedSharesErased;
     double_votes_are_detected: DoubleVotes => ConsistentVotes;
     plaintext_in_index_is_detected: PlaintextInIndex => Privacy;

@@ -31,6 +31,8 @@ pub enum Recovery {
         verified_position: u64,
         /// Below this position, a listing no longer waits for the holders.
         timeout_position: u64,
+        /// Another member's transaction from this position on may have a verdict that was served on vote receipts.
+        recent_position: u64,
     },
     /// The index is complete, but another process of `member` may have served any verdict.
     Replicated {
@@ -40,6 +42,8 @@ pub enum Recovery {
         verified_position: u64,
         /// Below this position, a listing no longer waits for the holders.
         timeout_position: u64,
+        /// Another member's transaction from this position on may have a verdict that was served on vote receipts.
+        recent_position: u64,
     },
 }
 
@@ -69,6 +73,12 @@ impl Recovery {
         }
     }
 
+    /// Whether `sender` is another member, whose gateway may just have served the verdict at `position`.
+    pub(crate) fn is_recent(self, sender: MemberId, position: u64) -> bool {
+        matches!(self, Self::CompleteIndex { member, recent_position, .. } | Self::Replicated { member, recent_position, .. }
+            if sender != member && position >= recent_position)
+    }
+
     /// Returns what to serve for an own payment in `state`, or the reason why nothing is served.
     pub fn filter_state(self, state: PaymentState) -> Result<PaymentState, &'static str> {
         match (state, self) {
@@ -87,7 +97,8 @@ impl Recovery {
     /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
     /// that the gateway may not serve. Fails with the reason if it then covers no position. With an
     /// incomplete index, it marks the re-audit verdicts as incomplete. Such an entry below
-    /// `timeout_position` is listed as unknown instead, so that it hides no later one.
+    /// `timeout_position` is listed as unknown instead, so that it hides no later one. The page also ends
+    /// before another member's pending entry from `recent_position` on.
     pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
         let mut result = self.check_absence();
         for listed in &mut page.transactions {
@@ -105,6 +116,10 @@ impl Recovery {
                 (page.next, result) = (listed.position, Err(reason));
                 break;
             }
+            if listed.is_pending() && self.is_recent(listed.member, listed.position) {
+                page.next = listed.position;
+                break;
+            }
         }
         let served_count = page.transactions.partition_point(|it| it.position < page.next);
         page.transactions.truncate(served_count);
@@ -119,13 +134,20 @@ impl Reader<'_> {
         let (member, verified_position) =
             (self.ledger.member, self.durability.get_verified_position());
         let timeout_position = self.durability.get_timeout_position();
+        let recent_position = self.durability.get_recent_position();
         if !self.ledger.has_complete_index() {
             Recovery::IncompleteIndex
         } else if self.ledger.is_replicated() {
-            Recovery::Replicated { member, verified_position, timeout_position }
+            Recovery::Replicated { member, verified_position, timeout_position, recent_position }
         } else {
             let first_position = self.ledger.ownership.first_position;
-            Recovery::CompleteIndex { member, first_position, verified_position, timeout_position }
+            Recovery::CompleteIndex {
+                member,
+                first_position,
+                verified_position,
+                timeout_position,
+                recent_position,
+            }
         }
     }
 }
@@ -153,6 +175,7 @@ mod tests {
             first_position,
             verified_position: 0,
             timeout_position: 0,
+            recent_position: 5,
         };
         let page = create_page(&transactions, 5);
         for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {

@@ -8,7 +8,8 @@ use curlew_messages::block::{Batch, Event};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::Calendar;
 use curlew_messages::message::Outbox;
-use curlew_messages::{LaneDraws, Network};
+use curlew_messages::witness::list_witnesses;
+use curlew_messages::{IndexSet, LaneDraws, Network};
 
 use super::Submissions;
 use super::congestion::UplinkTimeout;
@@ -28,6 +29,7 @@ impl Submissions {
         ledger: &mut LedgerView,
     ) -> Result<(), GatewayError> {
         let block = ordering.0.clone();
+        let submitted_ms = self.payments.pipeline.get_submission_time(batch).unwrap_or_default();
         let ordered =
             self.payments.pipeline.take_ordered(now.time_ms, batch).zip(ledger.follower.policy());
         let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
@@ -36,8 +38,15 @@ impl Submissions {
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
         ledger.index_writer.add_own_batch(now.height, batch, Some(&records));
         let admission_times_ms = self.payments.pipeline.list_admission_times_ms(&records);
-        let own_batch =
-            OwnBatch::new(records.clone(), admission_times_ms, policy.id.version, ordering, now);
+        let own_batch = OwnBatch::new(
+            records.clone(),
+            admission_times_ms,
+            policy.id.version,
+            ordering,
+            submitted_ms,
+            now,
+            list_witnesses(network),
+        );
         self.own_batches.insert(batch.first_position, own_batch);
         // A batch of placeholders has no shares.
         if payments.is_empty() {
@@ -146,6 +155,22 @@ impl Submissions {
             self.congestion.record_decisions(now, batch, change.record.accepted.len(), false);
             ledger.activity.record_change(&change);
             self.payments.apply_change(now.time_ms, &ledger.calendar, change, Some(own_batch));
+        }
+    }
+
+    /// Serves the counted verdicts of `indices` in `batch`, which are durable.
+    pub(crate) fn serve_counted_verdicts(
+        &mut self,
+        now_ms: u64,
+        batch: u64,
+        indices: IndexSet,
+        ledger: &mut LedgerView,
+    ) {
+        let Some(own_batch) = self.own_batches.get(&batch) else { return };
+        let verdicts = own_batch.count.verdicts.select(indices);
+        if let Some(change) = ledger.index_writer.add_verdicts(batch, &verdicts) {
+            ledger.activity.record_change(&change);
+            self.payments.apply_change(now_ms, &ledger.calendar, change, Some(own_batch));
         }
     }
 

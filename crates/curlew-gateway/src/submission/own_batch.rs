@@ -87,7 +87,11 @@ pub(crate) struct OwnBatch {
     pub(crate) records: Vec<TransactionRecord>,
     /// By index.
     pub(super) admission_times_ms: Vec<u64>,
+    /// No ledger node had a part of the batch before this time.
+    pub(crate) submitted_ms: u64,
     pub(crate) ordered_at: Now,
+    /// The ledger nodes whose vote receipts count.
+    pub(crate) witnesses: Vec<FirmId>,
     pub(super) dealt_ms: u64,
     /// Whether its deals waited too long in this gateway's uplink. A refusal then costs no attempt.
     pub(super) is_uplink_late: bool,
@@ -113,13 +117,17 @@ impl OwnBatch {
         admission_times_ms: Vec<u64>,
         policy_version: u64,
         ordering: EventReference,
+        submitted_ms: u64,
         ordered_at: Now,
+        witnesses: Vec<FirmId>,
     ) -> Self {
         let tallies = vec![Tally::default(); records.len()];
         Self {
             records,
             admission_times_ms,
+            submitted_ms,
             ordered_at,
+            witnesses,
             dealt_ms: ordered_at.time_ms,
             is_uplink_late: false,
             policy_version,

@@ -335,6 +335,15 @@ impl Pipeline {
         });
     }
 
+    /// Returns when the earliest of the submissions that make up `batch` was started.
+    pub(crate) fn get_submission_time(&self, batch: &Batch) -> Option<u64> {
+        batch
+            .parts
+            .iter()
+            .filter_map(|part| Some(self.submissions.get(&part.sequence)?.start_ms))
+            .min()
+    }
+
     /// Removes the submissions that make up `batch` and returns their transactions.
     pub(crate) fn take_ordered(
         &mut self,

@@ -7,6 +7,7 @@ mod acceptance_relay;
 mod peer_votes;
 mod unrecorded_verdicts;
 mod verdict_queries;
+mod vote_receipts;
 mod vote_recovery;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use self::peer_votes::PeerVotes;
 pub(crate) use self::peer_votes::VoteStatus;
 use self::unrecorded_verdicts::UnrecordedVerdicts;
 use self::verdict_queries::VerdictQueries;
+use self::vote_receipts::VoteReceipts;
 use crate::ledger::LedgerView;
 use crate::submission::Submissions;
 use crate::submission::own_batch::EventReference;
@@ -34,7 +36,9 @@ use crate::submission::own_batch::EventReference;
 pub(crate) struct VerdictDurability {
     verdict_queries: VerdictQueries,
     acceptance_relay: AcceptanceRelay,
-    /// By first position, the progress of each unsettled batch of this process.
+    /// By first position, for the unsettled batches of this process.
+    vote_receipts: BTreeMap<u64, VoteReceipts>,
+    /// Likewise, the progress of the verdicts that the ledger is late with.
     own_progress: BTreeMap<u64, Option<UnrecordedVerdicts>>,
     peer_votes: PeerVotes,
     vote_relay: VoteRelay,
@@ -54,6 +58,7 @@ impl VerdictDurability {
         Ok(Self {
             verdict_queries: VerdictQueries::default(),
             acceptance_relay: AcceptanceRelay::load(index)?,
+            vote_receipts: BTreeMap::new(),
             own_progress: BTreeMap::new(),
             peer_votes: PeerVotes::default(),
             vote_relay: VoteRelay::default(),
@@ -64,6 +69,7 @@ impl VerdictDurability {
     /// Forgets what `event` has recorded or settled.
     pub(crate) fn apply_event(&mut self, event: &Event) {
         if let Event::Settled { batch } = event {
+            self.vote_receipts.remove(batch);
             self.own_progress.remove(batch);
         }
         self.stored_votes.apply_event(event);
@@ -95,6 +101,11 @@ impl VerdictDurability {
     /// Below this position, a listing no longer waits for the holders.
     pub(crate) fn get_timeout_position(&self) -> u64 {
         self.verdict_queries.timeout_position
+    }
+
+    /// From this position on, another member's gateway may just have served a verdict on vote receipts.
+    pub(crate) fn get_recent_position(&self) -> u64 {
+        self.verdict_queries.earlier_positions[0]
     }
 
     /// Whether the member has a batch whose verdicts another process may serve.

@@ -1,8 +1,8 @@
 //! Rules out a served verdict without the holders, from the heartbeats of the member's other processes.
 //!
 //! A process serves an unrecorded verdict more than [`QUERY_LEASE_MS`](crate::verdict_durability::verdict_queries::QUERY_LEASE_MS)
-//! after it has counted the votes. So none is served if every process has run since the batch's ordering, and
-//! recently had no such votes.
+//! after it has counted the votes, or within the window of the [receipts](crate::verdict_durability::vote_receipts). So none is
+//! served if every process has run since the batch's ordering, and had no such votes recently and after that window.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -71,26 +71,27 @@ impl VerdictDurability {
         self.peer_votes.applicable.extend(applicable.map(|status| (peer, status)));
     }
 
-    /// Returns positions at which no process of the member has counted an unrecorded verdict.
+    /// Returns a time, and positions at which no process of the member had counted an unrecorded verdict then.
     pub(super) fn get_unvoted_positions(
         &self,
         now_ms: u64,
         ledger: &LedgerView,
         submissions: &Submissions,
-    ) -> Range<u64> {
+    ) -> (u64, Range<u64>) {
         let config = ledger.replica_config;
         let is_recent =
             |(nonce, time_ms)| nonce == ledger.nonce && now_ms <= time_ms + MAX_QUERY_AGE_MS;
-        let intersect = |positions: Range<u64>, peer| {
+        let intersect = |(time_ms, positions): (u64, Range<u64>), peer| {
             let status = self.peer_votes.applicable.get(&peer)?;
             let [start, end] = status.unvoted_positions;
-            (status.echo.is_some_and(is_recent) && status.replica_count == config.count)
-                .then(|| positions.start.max(start)..positions.end.min(end))
+            let (_, echo_ms) = status.echo.filter(|&echo| is_recent(echo))?;
+            (status.replica_count == config.count)
+                .then(|| (time_ms.min(echo_ms), positions.start.max(start)..positions.end.min(end)))
         };
         config
             .list_peers()
-            .try_fold(self.get_own_unvoted_positions(ledger, submissions), intersect)
-            .unwrap_or(0..0)
+            .try_fold((now_ms, self.get_own_unvoted_positions(ledger, submissions)), intersect)
+            .unwrap_or_default()
     }
 
     fn get_own_unvoted_positions(

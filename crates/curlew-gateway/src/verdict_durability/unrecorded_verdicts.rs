@@ -1,6 +1,7 @@
 //! Makes the verdicts that this process has counted durable while the ledger does not record them.
 //!
-//! A gateway serves a verdict once the ledger has recorded it. If that is late, it submits the votes
+//! Without [vote receipts](crate::verdict_durability::vote_receipts), a gateway serves a verdict once the ledger
+//! has recorded it. If that is late, it submits the votes
 //! itself. If the ledger is stalled or unreachable, it serves the verdict once 4 holders have
 //! [stored the votes](curlew_messages::verdict_votes). Its own disk and the ledger nodes that it reaches
 //! store them too, so the ledger records the verdict even if no holder returns.
@@ -17,9 +18,10 @@ use curlew_messages::verdict_votes::select_votes;
 use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use itertools::Itertools;
 
-use super::DurabilityContext;
 use super::verdict_queries::QUERY_LEASE_MS;
+use super::{DurabilityContext, VerdictDurability};
 use crate::error::GatewayError;
+use crate::submission::own_batch::OwnBatch;
 
 /// How long the ledger may lack a counted verdict before the gateway submits its votes.
 const RELAY_TIMEOUT_MS: u64 = 500;
@@ -122,6 +124,9 @@ impl CountedVotes<'_> {
         });
         if now.time_ms >= progress.request_due_ms {
             progress.request_due_ms = now.time_ms + STORAGE_RETRY_INTERVAL_MS;
+            if !(indices - progress.requested).is_empty() {
+                own_copy.request_flush();
+            }
             progress.requested |= indices;
             let get_unconfirmed = |node: &NodeId| {
                 indices - progress.confirmations.get(node).copied().unwrap_or_default()
@@ -145,9 +150,20 @@ impl CountedVotes<'_> {
     }
 }
 
+impl VerdictDurability {
+    /// Returns the counted verdicts of `own_batch` at `batch` that neither the ledger nor its witnesses have.
+    fn get_unstored(&self, batch: u64, own_batch: &OwnBatch) -> IndexSet {
+        let served = self.vote_receipts.get(&batch).map(|receipts| receipts.served);
+        own_batch.get_unrecorded() - served.unwrap_or_default()
+    }
+}
+
 impl DurabilityContext<'_> {
     /// Handles the confirmation of `sender` that it has stored the votes on `indices` of `batch`.
     pub(crate) fn handle_votes_stored(&mut self, sender: NodeId, batch: u64, indices: IndexSet) {
+        if let NodeId::Ledger(witness) = sender {
+            self.add_vote_receipt(witness, batch, indices);
+        }
         if let Some(own_batch) = self.submissions.own_batches.get(&batch)
             && let Some(Some(progress)) = self.durability.own_progress.get_mut(&batch)
         {
@@ -164,6 +180,7 @@ impl DurabilityContext<'_> {
     pub(crate) fn advance_unrecorded_verdicts(&mut self, now: Now) -> Result<(), GatewayError> {
         // Another process may call a verdict pending until its last query before the storage expires.
         let delay_ms = if self.ledger.is_replicated() { QUERY_LEASE_MS } else { 0 };
+        let mut released_batches = Vec::new();
         for (&batch, own_batch) in &self.submissions.own_batches {
             let counted = CountedVotes {
                 committees: &own_batch.assignment.committees,
@@ -178,16 +195,10 @@ impl DurabilityContext<'_> {
                 &mut self.durability.stored_votes,
                 self.outbox,
             );
-            let verdicts = own_batch.count.verdicts.select(released);
-            if let Some(change) = self.ledger.index_writer.add_verdicts(batch, &verdicts) {
-                self.ledger.activity.record_change(&change);
-                self.submissions.payments.apply_change(
-                    now.time_ms,
-                    &self.ledger.calendar,
-                    change,
-                    Some(own_batch),
-                );
-            }
+            released_batches.extend((!released.is_empty()).then_some((batch, released)));
+        }
+        for (batch, released) in released_batches {
+            self.submissions.serve_counted_verdicts(now.time_ms, batch, released, self.ledger);
         }
         self.advance_vote_recovery(now)?;
         let is_overdue = |progress: &UnrecordedVerdicts| progress.relay_timeout.has_expired(now);
@@ -195,8 +206,13 @@ impl DurabilityContext<'_> {
             .filter(|(batch, _)| {
                 self.durability.own_progress[batch].as_ref().is_some_and(is_overdue)
             })
-            .flat_map(|(_, it)| select_votes(&it.votes, it.get_unrecorded()));
-        let votes = (own_votes.chain(self.durability.stored_votes.list_votes()))
+            .map(|(&batch, it)| (it, self.durability.get_unstored(batch, it)));
+        let own_votes = Vec::from_iter(own_votes)
+            .into_iter()
+            .flat_map(|(it, indices)| select_votes(&it.votes, indices));
+        let stored_votes = (self.durability.stored_votes.list_votes())
+            .filter(|signed| !self.submissions.own_batches.contains_key(&signed.vote.batch));
+        let votes = (own_votes.chain(stored_votes))
             .chain(self.durability.verdict_queries.list_unrecorded_votes())
             .unique_by(|signed| (signed.vote.batch, signed.signature));
         self.durability.vote_relay.submit_due_votes(

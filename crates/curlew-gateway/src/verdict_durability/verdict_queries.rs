@@ -1,8 +1,9 @@
 //! Asks the holders whether another process of the member, earlier or concurrent, may have served a
 //! verdict that the ledger lacks.
 //!
-//! That process had 4 of the 7 seats [store the votes](crate::verdict_durability::unrecorded_verdicts) first. So it served
-//! none if 4 holders lack them, or if every seat that is still in the roster does.
+//! Without [vote receipts](crate::verdict_durability::vote_receipts), that process had 4 of the 7 seats
+//! [store the votes](crate::verdict_durability::unrecorded_verdicts) first. So it served none if the witnesses deny the
+//! receipts, and 4 holders or all seats that are still in the roster lack the votes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,12 +17,15 @@ use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
 use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
 
 use super::DurabilityContext;
+use super::vote_receipts::{ReceiptQuery, WINDOW_WAIT_MS};
 use super::vote_recovery::VoteRecovery;
 use crate::error::GatewayError;
 use crate::ledger::sessions::Session;
 
 /// How often the holders are asked, and their replies evaluated.
 const QUERY_INTERVAL_MS: u64 = 250;
+/// The evaluations that span [`WINDOW_WAIT_MS`].
+const WINDOW_EVALUATION_COUNT: usize = (WINDOW_WAIT_MS / QUERY_INTERVAL_MS) as usize + 1;
 /// While another process runs, it can have votes stored at any time. An evaluation then uses only
 /// replies to queries of at most this age.
 pub(super) const MAX_QUERY_AGE_MS: u64 = 1000;
@@ -51,6 +55,7 @@ pub(super) struct QueriedBatch {
     /// What the holders have stored, or have voted.
     pub(super) votes: VerdictVotes,
     pub(super) recovery: VoteRecovery,
+    pub(super) receipts: ReceiptQuery,
     /// Those of `unfinished` whose verdicts no process has served, by the last evaluation.
     unserved: IndexSet,
     /// The time and the height at which requests stop waiting for the holders; `None` after both.
@@ -71,13 +76,13 @@ pub(super) struct VerdictQueries {
     /// The content tags of the payments that this process has dealt, and whose verdicts another may have served.
     pub(super) unverified_own_tags: BTreeSet<Tag>,
     replies: BTreeMap<AuditorId, Reply>,
-    /// The auditors that have sent a vote with an invalid signature.
-    forgers: BTreeSet<AuditorId>,
+    /// The auditors and ledger nodes that have sent a vote with an invalid signature.
+    pub(super) forgers: BTreeSet<NodeId>,
     /// `batches` has all that qualify below this position.
     scanned_position: u64,
-    /// The ledger's next position at the last two evaluations, in that order. Most batches are settled
-    /// by then, and need no query.
-    earlier_positions: [u64; 2],
+    /// The ledger's next position at the last evaluations, in that order. Most batches are settled after
+    /// two, and need no query.
+    pub(super) earlier_positions: [u64; WINDOW_EVALUATION_COUNT],
     due_ms: u64,
     /// Whether replies were evaluated, which needs a complete index.
     has_evaluation: bool,
@@ -111,6 +116,7 @@ impl QueriedBatch {
             holdings: BTreeMap::new(),
             votes: VerdictVotes::default(),
             recovery: VoteRecovery::new(now_ms, record.policy_version),
+            receipts: ReceiptQuery::new(now_ms),
             unserved: IndexSet::default(),
             deadline: Some(compute_deadline(now_ms, height)),
         })
@@ -130,6 +136,7 @@ impl QueriedBatch {
         let is_awaited =
             |it: &AuditorId| network.is_current(NodeId::Auditor(*it)) && !has_replied(it);
         self.votes.indices.contains(index)
+            || !self.receipts.unreceipted.contains(index)
             || seats.iter().filter(is_holder).count() < THRESHOLD && seats.iter().any(is_awaited)
     }
 }
@@ -196,12 +203,12 @@ impl DurabilityContext<'_> {
         batches.values_mut().for_each(|queried| _ = queried.holdings.remove(&auditor));
         for held @ HeldBatch { batch, indices, .. } in held_batches {
             let Some(queried) = batches.get_mut(&batch) else { continue };
-            if !forgers.contains(&auditor)
+            if !forgers.contains(&NodeId::Auditor(auditor))
                 && queried.add_votes(now_ms, &self.ledger.network, auditor, held).is_ok()
             {
                 queried.holdings.insert(auditor, indices);
             } else {
-                forgers.insert(auditor);
+                forgers.insert(NodeId::Auditor(auditor));
             }
         }
     }
@@ -228,6 +235,7 @@ impl DurabilityContext<'_> {
             self.update_queried_batches(now_ms)?;
             self.evaluate_replies(now_ms);
             self.send_verdict_queries(now_ms);
+            self.send_receipt_queries(now_ms);
         }
         Ok(())
     }
@@ -238,7 +246,7 @@ impl DurabilityContext<'_> {
             return;
         }
         let is_replicated = self.ledger.is_replicated();
-        let unvoted_positions =
+        let (unvoted_ms, unvoted_positions) =
             self.durability.get_unvoted_positions(now_ms, self.ledger, self.submissions);
         let (height, queries) = (self.ledger.height(), &mut self.durability.verdict_queries);
         if !std::mem::replace(&mut queries.has_evaluation, true) {
@@ -254,7 +262,8 @@ impl DurabilityContext<'_> {
         };
         for (batch, queried) in &mut queries.batches {
             let is_unserved = |&index: &usize| {
-                unvoted_positions.contains(&(batch + index as u64))
+                unvoted_ms >= queried.receipts.window_end_ms
+                    && unvoted_positions.contains(&(batch + index as u64))
                     || !queried.may_be_served(&self.ledger.network, index, has_replied)
             };
             queried.unserved = queried.unfinished.iter().filter(is_unserved).collect();
@@ -299,7 +308,7 @@ impl DurabilityContext<'_> {
         let (height, is_replicated) = (self.ledger.height(), self.ledger.is_replicated());
         let create_batch =
             |record: &_| QueriedBatch::new(now_ms, height, &self.ledger.network, record);
-        let (index, [older, newer]) =
+        let (index, [.., older, _]) =
             (self.ledger.index_writer.index(), self.durability.verdict_queries.earlier_positions);
         let end_position = if is_replicated || self.ledger.session == Session::Opening {
             older
@@ -307,7 +316,8 @@ impl DurabilityContext<'_> {
             self.ledger.ownership.first_position
         };
         let queries = &mut self.durability.verdict_queries;
-        queries.earlier_positions = [newer, self.ledger.index_writer.cursor.next_position];
+        queries.earlier_positions[0] = self.ledger.index_writer.cursor.next_position;
+        queries.earlier_positions.rotate_left(1);
         for (&batch, queried) in &mut queries.batches {
             queried.unfinished = self.ledger.index_writer.read_batch(batch, get_unfinished)?;
         }
@@ -319,7 +329,12 @@ impl DurabilityContext<'_> {
                 let queried = self.ledger.index_writer.read_batch(batch, |record| {
                     (!get_unfinished(record).is_empty()).then(|| create_batch(record))?
                 })?;
-                queries.batches.extend(queried.map(|queried| (batch, queried)));
+                if let Some(mut queried) = queried {
+                    // No other process uses this batch's receipts, and the index has what this one has served.
+                    queried.receipts.window_end_ms = 0;
+                    queried.receipts.unreceipted = queried.unfinished;
+                    queries.batches.insert(batch, queried);
+                }
             }
         }
         if queries.scanned_position >= end_position {
@@ -340,10 +355,21 @@ impl DurabilityContext<'_> {
                 && !self.submissions.own_batches.contains_key(first_position)
                 && !get_unfinished(record).is_empty()
             {
-                let Some(queried) = create_batch(record) else {
+                let Some(mut queried) = create_batch(record) else {
                     queries.scanned_position = *first_position;
                     break;
                 };
+                let votes = self
+                    .durability
+                    .stored_votes
+                    .list_votes()
+                    .filter(|it| it.vote.batch == *first_position);
+                // An earlier process has verified them. If that fails now, the holders and witnesses are asked.
+                let _ = queried.add_stored_votes(
+                    &self.ledger.network,
+                    *first_position,
+                    votes.cloned().collect(),
+                );
                 queries.batches.insert(*first_position, queried);
             }
         }

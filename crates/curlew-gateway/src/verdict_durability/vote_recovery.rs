@@ -38,20 +38,32 @@ impl VoteRecovery {
 }
 
 impl QueriedBatch {
+    /// Adds the `votes` that a holder or a witness stores with `batch`.
+    pub(super) fn add_stored_votes(
+        &mut self,
+        network: &Network,
+        batch: u64,
+        mut votes: Vec<SignedVote>,
+    ) -> Result<(), InvalidSignature> {
+        votes.retain(|it| {
+            (it.vote.batch, it.vote.policy_version) == (batch, self.recovery.policy_version)
+        });
+        let find_seat = |index, voter| Committee::find_seat(self.committees.get(index)?, voter);
+        self.votes.add_votes(network, votes, find_seat).map(drop)
+    }
+
     /// Adds the votes in the reply of `holder`.
     pub(super) fn add_votes(
         &mut self,
         now_ms: u64,
         network: &Network,
         holder: AuditorId,
-        HeldBatch { batch, mut votes, own_vote, .. }: HeldBatch,
+        HeldBatch { batch, votes, own_vote, .. }: HeldBatch,
     ) -> Result<(), InvalidSignature> {
+        self.add_stored_votes(network, batch, votes)?;
         let VoteRecovery { start_ms, policy_version, own_votes, .. } = &mut self.recovery;
         let is_relevant =
             |it: &SignedVote| (it.vote.batch, it.vote.policy_version) == (batch, *policy_version);
-        let find_seat = |index, voter| Committee::find_seat(self.committees.get(index)?, voter);
-        votes.retain(is_relevant);
-        self.votes.add_votes(network, votes, find_seat)?;
         let known = own_votes.get(&holder).map(|it| it.vote.outcomes.indices());
         let needed = self.unfinished - self.votes.indices - known.unwrap_or_default();
         if let Some(signed) = own_vote.filter(is_relevant)
@@ -63,7 +75,8 @@ impl QueriedBatch {
             let proof_root = signed.vote.proof_root;
             own_votes.insert(holder, signed);
             let matching = own_votes.values().filter(|it| it.vote.proof_root == proof_root);
-            self.votes.add_votes(network, matching.cloned().collect(), find_seat)?;
+            let matching = matching.cloned().collect();
+            self.add_stored_votes(network, batch, matching)?;
         }
         Ok(())
     }

@@ -45,6 +45,8 @@ use crate::witness::WitnessInput;
 /// The most requests of one peer in progress; further ones are dropped. A member's gateway processes
 /// together have twice as many.
 const MAX_REQUEST_COUNT: usize = 32;
+/// What a query for the stored votes of one batch costs of a member's quota: the usual size of its reply.
+const STORED_VOTES_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 struct PeerState {
@@ -117,24 +119,18 @@ impl<H: Host> Server<H> {
                 self.submit_deposits(now_ms, peer, deposits, frame.len())
             }
             Message::SwapAdviceCounter { request_id, counter } => {
-                let identity = peer.to_identity();
-                if self.quotas.entry(identity).or_default().charge_entry(
-                    identity,
-                    now_ms,
-                    frame.len(),
-                ) {
+                if self.charge_quota(now_ms, peer, frame.len()) {
                     self.host.swap_advice_counter(peer, request_id, counter);
                 }
             }
             Message::StoreVotes(batch, votes) if peer.as_replica().is_some() => {
-                let (identity, byte_count) = (peer.to_identity(), frame.len());
-                if self
-                    .quotas
-                    .entry(identity)
-                    .or_default()
-                    .charge_entry(identity, now_ms, byte_count)
-                {
+                if self.charge_quota(now_ms, peer, frame.len()) {
                     self.host.send_to_witness(WitnessInput::Votes(peer, batch, votes));
+                }
+            }
+            Message::GetStoredVotes(batches) if peer.as_replica().is_some() => {
+                if self.charge_quota(now_ms, peer, batches.len() * STORED_VOTES_BYTES) {
+                    self.host.send_to_witness(WitnessInput::VoteQuery(peer, batches));
                 }
             }
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
@@ -174,10 +170,15 @@ impl<H: Host> Server<H> {
         }
     }
 
+    /// Charges `byte_count` bytes, and returns whether they are within the quota of the identity of `peer`.
+    fn charge_quota(&mut self, now_ms: u64, peer: NodeId, byte_count: usize) -> bool {
+        let identity = peer.to_identity();
+        self.quotas.entry(identity).or_default().charge_entry(identity, now_ms, byte_count)
+    }
+
     /// The author retransmits an entry that the quota or a full mempool drops.
     fn submit_entry(&mut self, now_ms: u64, peer: NodeId, bytes: &[u8]) {
-        let identity = peer.to_identity();
-        if !self.quotas.entry(identity).or_default().charge_entry(identity, now_ms, bytes.len()) {
+        if !self.charge_quota(now_ms, peer, bytes.len()) {
             return;
         }
         let entry = codec::decode::<Entry>(bytes).ok().filter(|entry| is_author(peer, entry));
@@ -186,7 +187,7 @@ impl<H: Host> Server<H> {
         let bytes = Bytes::copy_from_slice(bytes);
         let is_admitted = self.host.submit_entry(bytes.clone(), describe_source(peer, &entry));
         // A witness that counted a dropped entry would not report its seat as late.
-        if is_admitted && entry.body.is_evidence() {
+        if is_admitted && entry.body.is_witnessed() {
             self.host.send_to_witness(WitnessInput::Entry(entry.into(), bytes));
         }
     }
@@ -200,7 +201,7 @@ impl<H: Host> Server<H> {
         byte_count: usize,
     ) {
         if let NodeId::Auditor(holder) = peer
-            && self.quotas.entry(peer).or_default().charge_entry(peer, now_ms, byte_count)
+            && self.charge_quota(now_ms, peer, byte_count)
         {
             self.host.send_to_witness(WitnessInput::Deposits(holder, deposits));
         }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use curlew_messages::NodeId;
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::verdict_votes::VerdictVotes;
+use curlew_messages::{IndexSet, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// After this many bytes of records, the log is replaced by one record of what is still needed. If that
@@ -23,6 +23,14 @@ pub struct LogWrite {
     pub record: Vec<u8>,
     /// Whether the earlier records can be deleted once this one is durable.
     pub replaces_log: bool,
+}
+
+impl LogWrite {
+    /// Returns, by batch, the transactions for whose verdicts `record` has the votes.
+    pub fn list_verdicts(&self) -> Result<BTreeMap<u64, IndexSet>, DecodeError> {
+        let votes = Record::from_stored(&self.record)?.verdict_votes;
+        Ok(votes.into_iter().map(|(batch, votes)| (batch, votes.indices)).collect())
+    }
 }
 
 /// A signed report that was counted.
@@ -41,16 +49,27 @@ struct Record {
     /// No batch up to this position gets another receipt. A restarted node executes blocks again,
     /// and in those a batch that it has sealed is not yet expiring.
     last_sealed_batch: u64,
-    /// By batch, the votes that a gateway has asked the node to store.
+    /// By batch, the votes that were confirmed, or that a gateway has asked the node to store.
     #[serde(with = "codec::since_v3")]
     verdict_votes: BTreeMap<u64, VerdictVotes>,
+    /// No batch up to this position gets another vote receipt.
+    #[serde(with = "codec::since_v4")]
+    last_vote_sealed_batch: u64,
+    /// The log may lack the votes of the batches that were settled up to this block.
+    #[serde(with = "codec::since_v4")]
+    height: u64,
 }
 
 impl Stored<'_> for Record {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
     fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
-        (version == 1).then(|| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(record)))
+        let protocol_version = match version {
+            1 => ProtocolVersion::V2,
+            2 => ProtocolVersion::V3,
+            _ => return None,
+        };
+        Some(codec::with_fields_of(protocol_version, || codec::decode(record)))
     }
 }
 
@@ -65,6 +84,8 @@ impl Record {
         self.receipts.extend(later.receipts);
         self.verdict_votes.extend(later.verdict_votes);
         self.last_sealed_batch = self.last_sealed_batch.max(later.last_sealed_batch);
+        self.last_vote_sealed_batch = self.last_vote_sealed_batch.max(later.last_vote_sealed_batch);
+        self.height = self.height.max(later.height);
     }
 }
 
@@ -149,7 +170,9 @@ impl Obligations {
         self.unwritten.verdict_votes.insert(batch, votes);
     }
 
-    pub(super) fn retain_verdict_votes(&mut self, is_needed: impl Fn(u64) -> bool) {
+    /// Deletes the votes that are not needed after the block at `height`.
+    pub(super) fn retain_verdict_votes(&mut self, height: u64, is_needed: impl Fn(u64) -> bool) {
+        self.unwritten.height = self.unwritten.height.max(height);
         for record in [&mut self.written, &mut self.unwritten] {
             record.verdict_votes.retain(|&batch, _| is_needed(batch));
         }
@@ -157,6 +180,19 @@ impl Obligations {
 
     pub(super) fn add_seal(&mut self, batch: u64) {
         self.unwritten.last_sealed_batch = self.unwritten.last_sealed_batch.max(batch);
+    }
+
+    pub(super) fn add_vote_seal(&mut self, batch: u64) {
+        self.unwritten.last_vote_sealed_batch = self.unwritten.last_vote_sealed_batch.max(batch);
+    }
+
+    pub(super) fn is_vote_sealed(&self, batch: u64) -> bool {
+        batch <= self.written.last_vote_sealed_batch.max(self.unwritten.last_vote_sealed_batch)
+    }
+
+    /// Returns the latest block that has deleted votes from the log.
+    pub(super) fn get_height(&self) -> u64 {
+        self.written.height
     }
 
     pub(super) fn take_write(&mut self) -> LogWrite {
@@ -207,11 +243,13 @@ mod tests {
     }
 
     #[test]
-    fn record_of_version_1_is_read() {
-        // No evidence, no receipt, and 10 as the last sealed batch.
-        let mut obligations = Obligations::load([&[1, 0, 0, 10][..]]).unwrap();
-        assert!(!obligations.add_receipt(10, create_receipt(1, 0)));
-        assert!(obligations.add_receipt(11, create_receipt(1, 0)));
+    fn records_of_earlier_versions_are_read() {
+        // No evidence, no receipt, 10 as the last sealed batch, and in version 2 no votes.
+        for record in [&[1, 0, 0, 10][..], &[2, 0, 0, 10, 0]] {
+            let mut obligations = Obligations::load([record]).unwrap();
+            assert!(!obligations.add_receipt(10, create_receipt(1, 0)));
+            assert!(obligations.add_receipt(11, create_receipt(1, 0)));
+        }
     }
 
     #[test]

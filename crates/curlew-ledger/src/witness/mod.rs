@@ -13,8 +13,8 @@
 
 mod escrow;
 mod log;
-mod stored_votes;
 mod view;
+mod vote_receipts;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,7 +29,7 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{MAX_REQUESTED_BATCH_COUNT, Message, Outbox};
 use curlew_messages::report::SignedVote;
 use curlew_messages::witness::{ReceiptReport, Seal};
-use curlew_messages::{Network, NodeId, codec};
+use curlew_messages::{IndexSet, Network, NodeId, codec};
 
 pub use self::log::LogWrite;
 use self::log::Obligations;
@@ -71,6 +71,8 @@ pub enum WitnessInput {
     Deposits(AuditorId, Vec<KeyDeposit>),
     /// The votes that a gateway process has counted for a batch.
     Votes(NodeId, u64, Vec<SignedVote>),
+    /// The batches whose stored votes a gateway process asks for.
+    VoteQuery(NodeId, Vec<u64>),
 }
 
 /// Batches with equal keys are of one block and wait for the same kind of report: the holders' or,
@@ -89,8 +91,11 @@ struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
-    /// By gateway process and batch, the frame that says that its votes are stored.
-    confirmations: BTreeMap<(NodeId, u64), Bytes>,
+    vote_sealed_batches: Vec<u64>,
+    /// The vote receipts, by gateway process and batch.
+    confirmations: BTreeMap<(NodeId, u64), IndexSet>,
+    /// When `confirmations` stop waiting for further batches.
+    confirmation_due_ms: Option<u64>,
     receipt_reports: BTreeMap<u64, Acceptance>,
     /// For each group in `receipts`, when its wait for further batches ends.
     due_times: BTreeMap<GroupKey, u64>,
@@ -107,7 +112,7 @@ pub struct Witness {
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
     early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
     obligations: Obligations,
-    vote_storage: stored_votes::VoteStorage,
+    vote_receipts: vote_receipts::VoteReceipts,
     unwritten: UnsyncedOutput,
     /// The output of the log write in progress.
     writing: Option<UnsyncedOutput>,
@@ -137,7 +142,7 @@ impl Witness {
             early_entries: BTreeMap::new(),
             early_deposits: BTreeMap::new(),
             obligations: Obligations::load(records)?,
-            vote_storage: Default::default(),
+            vote_receipts: Default::default(),
             unwritten: UnsyncedOutput::default(),
             writing: None,
             outbox: Outbox::default(),
@@ -161,9 +166,9 @@ impl Witness {
             witnessed.verifications.irrevocable = undecided.accepted;
         }
         self.obligations.retain_batches(|batch| !view.is_decided(batch));
-        self.obligations.retain_verdict_votes(|batch| !view.is_settled(batch));
+        self.obligations.retain_verdict_votes(view.height, |batch| !view.is_settled(batch));
         self.view = view;
-        self.submit_stored_votes(now_ms);
+        self.advance_vote_receipts(now_ms);
         for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
             self.handle_deposits(holder, deposits);
         }
@@ -181,6 +186,9 @@ impl Witness {
                 WitnessInput::Entry(entry, bytes) => entries.push((*entry, bytes)),
                 WitnessInput::Votes(gateway, batch, votes) => {
                     self.store_votes(gateway, batch, votes)
+                }
+                WitnessInput::VoteQuery(gateway, batches) => {
+                    self.send_stored_votes(gateway, batches)
                 }
                 WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
             }
@@ -207,8 +215,9 @@ impl Witness {
                 let queue = self.early_entries.entry(author).or_default();
                 queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
                 queue.push_back((entry, bytes));
-            } else if is_needed
-                && self.obligations.has_capacity(author, bytes.len())
+            } else if (is_needed && self.obligations.has_capacity(author, bytes.len())
+                || matches!(&entry.body, EntryBody::Report(report)
+                    if report.votes.iter().any(|vote| self.is_vote_needed(report.auditor, vote))))
                 && let Some(claim) = entry.to_claim(&self.view.network)
             {
                 unverified.push((entry, bytes));
@@ -217,6 +226,9 @@ impl Witness {
         }
         let validities = SignedDigest::verify_all_cached(&claims);
         for ((entry, bytes), is_valid) in unverified.into_iter().zip(validities) {
+            if is_valid && let EntryBody::Report(report) = &entry.body {
+                self.count_votes(now_ms, report, entry.signature);
+            }
             // An earlier one of `entries` may have used up the author's capacity.
             if is_valid && self.obligations.has_capacity(entry.body.author(), bytes.len()) {
                 self.count_entry(now_ms, &entry, bytes);
@@ -335,13 +347,16 @@ impl Witness {
             |witnessed: &WitnessedBatch| witnessed.late_ms.is_some_and(|due_ms| now_ms >= due_ms);
         let due: Vec<_> = self.batches.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect();
         due.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
+        let UnsyncedOutput { confirmation_due_ms, is_due, .. } = &mut self.unwritten;
+        *is_due |= confirmation_due_ms.take_if(|due_ms| now_ms >= *due_ms).is_some();
         self.release_receipts(now_ms);
     }
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<u64> {
         let late_times = self.batches.values().filter_map(|witnessed| witnessed.late_ms);
-        late_times.chain(self.unwritten.due_times.values().copied()).min()
+        let UnsyncedOutput { due_times, confirmation_due_ms, .. } = &self.unwritten;
+        late_times.chain(due_times.values().copied()).chain(*confirmation_due_ms).min()
     }
 
     /// Returns the next write to the log, unless one is in progress. Call [`Self::handle_synced`]
@@ -362,11 +377,12 @@ impl Witness {
             receipts,
             releases,
             sealed_batches,
+            vote_sealed_batches,
             receipt_reports,
             ..
         } = self.writing.take().unwrap_or_default();
-        for ((gateway, _), frame) in confirmations {
-            self.outbox.send_frame(gateway, frame);
+        for ((gateway, batch), indices) in confirmations {
+            self.outbox.send(gateway, &Message::VotesStored(batch, indices));
         }
         for (holder, releases) in releases {
             for releases in releases.chunks(MAX_REQUESTED_BATCH_COUNT) {
@@ -385,7 +401,7 @@ impl Witness {
             receipt_reports.into_iter().map(|(batch, Acceptance { proof_root, indices })| {
                 EntryBody::ReceiptReport(ReceiptReport { firm, batch, indices, proof_root })
             });
-        for body in seals.chain(reports) {
+        for body in seals.chain(reports).chain(self.create_vote_seals(&vote_sealed_batches)) {
             self.entries
                 .push(codec::encode(&body.sign(&self.view.network, &*self.keystore)).into());
         }

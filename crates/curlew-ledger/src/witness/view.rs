@@ -6,9 +6,7 @@ use std::sync::Arc;
 use curlew_crypto::Digest;
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::shards::ReplicaId;
 use curlew_messages::{IndexSet, Network, NodeId};
-use curlew_rules::MemberId;
 
 use crate::Ledger;
 use crate::assignment::IndexedAssignment;
@@ -24,8 +22,11 @@ pub struct LedgerView {
 }
 
 pub(super) struct UnsettledBatch {
-    pub(super) member: MemberId,
+    pub(super) gateway: NodeId,
     pub(super) assignment: Arc<IndexedAssignment>,
+    pub(super) admitted: IndexSet,
+    pub(super) accepted: IndexSet,
+    pub(super) vote_witnesses: Vec<FirmId>,
     /// The transactions that have a verdict or are written off.
     pub(super) finished: IndexSet,
 }
@@ -76,7 +77,7 @@ impl Ledger {
         let undecided = unclosed.filter(|(_, batch)| batch.has_undecided_transaction());
         let batches = undecided.map(|(first_position, batch)| {
             let undecided = UndecidedBatch {
-                gateway: NodeId::from_replica(batch.member, ReplicaId::from_session(batch.session)),
+                gateway: batch.get_gateway(),
                 assignment: batch.verifications.assignment.clone(),
                 admitted: batch.verifications.admitted,
                 accepted: batch.verifications.get_accepted(),
@@ -90,7 +91,10 @@ impl Ledger {
         });
         let unsettled = self.state.batches.iter().map(|(&first_position, batch)| {
             let unsettled = UnsettledBatch {
-                member: batch.member,
+                gateway: batch.get_gateway(),
+                admitted: batch.verifications.admitted,
+                accepted: batch.verifications.get_accepted(),
+                vote_witnesses: batch.vote_witnesses.clone(),
                 assignment: batch.verifications.assignment.clone(),
                 finished: batch.verdicts.indices() | batch.written_off,
             };

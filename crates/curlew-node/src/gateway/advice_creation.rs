@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::advices::{ADVICE_TIMEOUT, wait_for_verdicts};
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use super::certificates::get_certificate;
+use super::certificates::{RECORDING_TIMEOUT, get_certificate};
 use super::index_wait::IndexWait;
 
 /// The most blocks or certificates that one request fetches at once.
@@ -42,6 +42,9 @@ pub(super) async fn create_advices(
     let rows = find_rows(backend, &payments).await?;
     let batches =
         wait_for_verdicts(backend, rows.iter().flatten().map(|row| row.position).collect()).await?;
+    if is_compact {
+        wait_for_recordings(backend, batches.keys().copied().collect()).await?;
+    }
     let floor = backend.read_index(Index::get_coverage).await?.get_floor();
     let (mut results, mut by_height, mut certified) =
         (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -70,6 +73,21 @@ pub(super) async fn create_advices(
     results.extend(certified.iter().map(|payment| payment.index).zip(proofs));
     results.sort_by_key(|&(index, _)| index);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Waits until the ledger has recorded the verdicts of `positions`, which a receiver needs for a compact advice.
+/// In a stall it returns after [`RECORDING_TIMEOUT`].
+async fn wait_for_recordings(backend: &Backend, positions: Arc<[u64]>) -> Result<(), BackendError> {
+    let mut wait = IndexWait::start(&backend.driver.change_time, RECORDING_TIMEOUT);
+    loop {
+        let positions = positions.clone();
+        let is_unrecorded = backend.call_driver(move |driver| {
+            Ok(positions.iter().any(|&it| driver.gateway.is_unrecorded(it)))
+        });
+        if !is_unrecorded.await? || !wait.wait_for_change().await {
+            return Ok(());
+        }
+    }
 }
 
 /// Returns the outputs of `futures`. After `deadline` it starts only the first, so that every repetition of

@@ -344,7 +344,8 @@ pub(super) async fn wait_for_verdicts(
         positions = (verdicts.iter())
             .filter(|(_, it)| match it {
                 Err(BackendError::NotAccepted) => recency.is_err(),
-                _ => matches!(it, Err(BackendError::VerdictPending)),
+                // `Unavailable`: another process of the member may have served the verdict before its block.
+                _ => matches!(it, Err(BackendError::VerdictPending | BackendError::Unavailable(_))),
             })
             .map(|(&position, _)| position)
             .collect();

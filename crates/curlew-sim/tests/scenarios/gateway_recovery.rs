@@ -2,6 +2,7 @@
 
 mod repetitions;
 mod served_verdicts;
+mod vote_receipts;
 mod vote_recovery;
 
 use std::io;

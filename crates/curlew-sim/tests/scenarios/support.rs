@@ -109,6 +109,15 @@ pub fn drop_receipts(simulation: &mut Simulation) {
     capture_frames(simulation, false, |message| matches!(message, Message::Receipts(_)));
 }
 
+/// Makes a gateway wait for the ledger's own verdict, or in a stall for the holders' storage.
+pub fn drop_vote_receipts(simulation: &mut Simulation) {
+    simulation.set_frame_filter(|sender, _, frame| !is_vote_receipt(sender, frame));
+}
+
+pub fn is_vote_receipt(sender: NodeId, frame: &Bytes) -> bool {
+    matches!((sender, codec::decode(frame)), (NodeId::Ledger(_), Ok(Message::VotesStored(..))))
+}
+
 pub fn deliver_all_frames(simulation: &mut Simulation) {
     simulation.set_frame_filter(|_, _, _| true);
 }

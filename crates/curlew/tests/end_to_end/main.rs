@@ -20,6 +20,7 @@ mod gateway_files;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod idempotency;
+mod immediate_advices;
 mod interruption;
 mod ledger_time;
 mod members;

@@ -140,9 +140,10 @@ fn verdict_that_the_ledger_lacks_is_served_only_after_four_holders_have_stored_i
     for (storing_count, expected) in [(3, false), (4, true)] {
         let mut simulation = start_simulation(Config::new(0, 7));
         let storing = list_auditors(0..storing_count);
-        simulation.set_frame_filter(move |_, recipient, frame| {
-            !matches!(codec::decode(frame), Ok(Message::StoreVotes(..)))
-                || storing.contains(&recipient)
+        simulation.set_frame_filter(move |sender, recipient, frame| {
+            !is_vote_receipt(sender, frame)
+                && (!matches!(codec::decode(frame), Ok(Message::StoreVotes(..)))
+                    || storing.contains(&recipient))
         });
         let (payment, _) = crate::witnesses::order_and_stall(&mut simulation, 1);
         simulation.run_for(10_000);

@@ -130,6 +130,7 @@ fn verdict_arrives_after_a_power_loss_at_the_instant_of_the_reported_acceptance(
             drop_answers(&mut simulation);
             submit_payment(&mut simulation, MEMBER)
         } else {
+            drop_vote_receipts(&mut simulation);
             order_and_stall(&mut simulation, 1).0
         };
         wait_for_state(&mut simulation, payment, Wait::Accepted);

@@ -279,6 +279,7 @@ fn return_of_an_owner_interrupts_no_request_at_another_process() {
 #[test]
 fn every_process_gives_a_provisional_certificate_once_the_verdict_is_served() {
     let mut simulation = start_replicas();
+    drop_vote_receipts(&mut simulation);
     let (payment, _) = order_and_stall(&mut simulation, 1);
     let list_certificates = |simulation: &mut Simulation| {
         REPLICAS.map(|replica| {
