@@ -198,7 +198,7 @@ impl Auditor {
 
     /// Handles a frame from an authenticated peer. An unexpected one is dropped.
     pub fn handle_frame(&mut self, now_ms: u64, sender: NodeId, frame: &Bytes) {
-        let Ok(message) = codec::decode(frame) else { return };
+        let Some(message) = codec::decode_frame(frame) else { return };
         match (sender.to_identity(), message) {
             (NodeId::Ledger(_), Message::MaintenanceBlocks(results)) => {
                 self.maintenance.inputs.push(MaintenanceInput::FetchedBlocks(results));

@@ -152,6 +152,7 @@ impl IndexWriter {
                 self.annotation = (annotation.time, annotation.batches.clone().into_iter());
                 return Ok(None);
             }
+            Event::Skippable(_) => return Ok(None),
             Event::PolicyAdopted(ref adoption) => {
                 self.unwritten_rows.push(policy_versions::build_row(adoption));
                 return Ok(None);

@@ -65,6 +65,7 @@ impl Ledger {
 
     pub(crate) fn create_header(&self, previous_maintenance_height: u64) -> Header {
         Header {
+            beacon_key_index: 0,
             height: self.state.now.height,
             policy: self.policy().map(|(policy, _)| policy),
             roster: self.network.roster_id(),

@@ -5,21 +5,25 @@
 
 mod annotation;
 mod certified;
+mod header;
+mod skippable;
 
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::{deserialize_bounded, deserialize_nested};
 use curlew_crypto::merkle::MerkleTree;
+use curlew_derive::Tagged;
 use curlew_rules::MemberId;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::annotation::{Annotation, BatchTerms, PolicyAdoption};
 pub use self::certified::{CertifiedBlock, CertifiedEvent, SignedResult, UncertifiedError};
+pub use self::header::Header;
+pub use self::skippable::{EncodedEvent, SkippableEvent};
 use crate::codec::Stored;
 use crate::entry::{SessionOpening, TransactionRecord};
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::MaintenanceEvent;
 use crate::maintenance::day::BarReason;
-use crate::roster::RosterId;
 use crate::segment::SegmentEvent;
 use crate::shards::ShardClaim;
 use crate::{AuditorId, IndexSet, Outcomes, codec};
@@ -40,25 +44,6 @@ pub struct PolicyId {
 
 impl Stored<'_> for PolicyId {
     const FORMAT_VERSION: u8 = 1;
-}
-
-/// The state that a follower needs to start at this block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Header {
-    /// The block's height.
-    pub height: u64,
-    /// The policy of this block's batches; `None` until the firms approve the first.
-    pub policy: Option<PolicyId>,
-    /// The roster of this block's draws.
-    pub roster: RosterId,
-    /// The auditors left out of this block's draws, in ascending order.
-    pub suspended: Vec<AuditorId>,
-    /// The latest earlier block with a maintenance event, or 0.
-    #[serde(rename = "previous_custody_height")]
-    pub previous_maintenance_height: u64,
-    /// The first position that neither this block nor an earlier one has ordered.
-    pub next_position: u64,
 }
 
 /// Consecutive ledger positions of one member, made of its submissions in one block.
@@ -136,14 +121,17 @@ pub struct Acceptance {
 }
 
 /// A change of the ledger's state. `batch` is always a batch's first position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Tagged)]
+#[serde(remote = "Self", deny_unknown_fields, rename_all = "snake_case")]
 pub enum Event {
     /// A member's session of release 0.1.0 began.
+    #[tag(0)]
     SessionOpened(SessionOpening),
     /// Transactions were assigned their positions. This block's beacon draws their committees.
+    #[tag(1)]
     Ordered(Batch),
     /// More transactions were accepted, and acknowledgements still count.
+    #[tag(2)]
     Accepted {
         /// The batch.
         batch: u64,
@@ -151,6 +139,7 @@ pub enum Event {
         acceptance: Acceptance,
     },
     /// Acknowledgements no longer count. Every transaction outside `acceptance` is refused.
+    #[tag(3)]
     Closed {
         /// The batch.
         batch: u64,
@@ -161,6 +150,7 @@ pub enum Event {
         missing: Vec<(AuditorId, IndexSet)>,
     },
     /// The block holds votes on transactions that had no verdict.
+    #[tag(4)]
     Voted {
         /// The batch.
         batch: u64,
@@ -169,11 +159,13 @@ pub enum Event {
     },
     /// The batch is closed and every accepted transaction has its verdict. The event is repeated
     /// when a later report mentions the batch.
+    #[tag(5)]
     Settled {
         /// The batch.
         batch: u64,
     },
     /// A signed vote in this block or an earlier one contradicts a verdict.
+    #[tag(6)]
     FalseVote {
         /// The batch.
         batch: u64,
@@ -182,8 +174,10 @@ pub enum Event {
     },
     /// Something happened to stored shares.
     #[serde(rename = "custody")]
+    #[tag(7)]
     Maintenance(Box<MaintenanceEvent>),
     /// Why some transactions of the preceding [`Self::Ordered`] are never accepted.
+    #[tag(8)]
     Barred {
         /// The batch.
         batch: u64,
@@ -193,6 +187,7 @@ pub enum Event {
         indices: IndexSet,
     },
     /// The firms wrote off transactions of an unsettled batch. Those without a verdict never get one.
+    #[tag(9)]
     WrittenOff {
         /// The batch.
         batch: u64,
@@ -200,13 +195,20 @@ pub enum Event {
         indices: IndexSet,
     },
     /// The session of one of a member's gateway processes began.
+    #[tag(10)]
     ShardsClaimed(Box<ShardClaim>),
     /// A segment has ended, or is certified.
+    #[tag(11)]
     Segment(SegmentEvent),
     /// It precedes the first [`Self::Ordered`] of a block, except in the blocks of release 0.1.0.
+    #[tag(12)]
     Annotated(Annotation),
     /// A policy version came into force. The blocks of release 0.1.0 lack this event.
+    #[tag(13)]
     PolicyAdopted(Box<PolicyAdoption>),
+    /// A [`SkippableEvent`], possibly of a later release.
+    #[tag(14, V4)]
+    Skippable(EncodedEvent),
 }
 
 impl Event {
@@ -283,10 +285,12 @@ mod tests {
 
     use super::*;
     use crate::message::FeedItem;
+    use crate::roster::RosterId;
 
     fn is_decodable(events: Vec<Event>) -> bool {
         let roster = RosterId { version: 0, digest: Digest([0; 32]) };
         let header = Header {
+            beacon_key_index: 0,
             height: 1,
             policy: None,
             roster,

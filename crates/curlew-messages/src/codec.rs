@@ -1,6 +1,7 @@
 //! The binary encoding of messages, ledger entries and stored records.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -56,6 +57,18 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     }
 }
 
+static UNDECODABLE_FRAME_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Like [`decode`], for a frame from a peer. A failure adds to [`count_undecodable_frames`].
+pub fn decode_frame<'a, T: Deserialize<'a>>(frame: &'a [u8]) -> Option<T> {
+    decode(frame).inspect_err(|_| _ = UNDECODABLE_FRAME_COUNT.fetch_add(1, Ordering::Relaxed)).ok()
+}
+
+/// Returns how many frames this process has dropped because they are malformed or of another version.
+pub fn count_undecodable_frames() -> u64 {
+    UNDECODABLE_FRAME_COUNT.load(Ordering::Relaxed)
+}
+
 /// Decodes the value at the start of `bytes`, and returns it with the bytes that follow it.
 pub fn decode_prefix<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
@@ -94,6 +107,10 @@ pub fn with_fields_of<T>(version: ProtocolVersion, operation: impl FnOnce() -> T
     let value = operation();
     FIELD_VERSION.set(previous);
     value
+}
+
+pub(crate) fn get_field_version() -> ProtocolVersion {
+    FIELD_VERSION.get()
 }
 
 /// Defines a module for `#[serde(with)]` on the fields that `$version` adds to stored records.
@@ -225,6 +242,12 @@ mod tests {
             assert_eq!(with_fields_of(version, || decode(bytes)), Ok(expected));
         }
         assert_eq!(encode(&Record(4, 3, 2)), [4, 3, 2]);
+    }
+
+    #[test]
+    fn only_undecodable_frames_are_counted() {
+        assert_eq!([&[1][..], &[2], &[1, 1]].map(decode_frame), [Some(true), None, None]);
+        assert_eq!(count_undecodable_frames(), 2);
     }
 
     #[test]

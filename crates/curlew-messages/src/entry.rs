@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest};
+use curlew_derive::Tagged;
 use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
@@ -144,52 +145,75 @@ impl PolicyChunk {
 }
 
 /// The content of an entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Tagged)]
+#[serde(remote = "Self")]
 pub enum EntryBody {
     /// From a gateway of release 0.1.0.
+    #[tag(0)]
     SessionOpening(SessionOpening),
     /// From a gateway.
+    #[tag(1)]
     Submission(Submission),
     /// From an auditor.
+    #[tag(2)]
     Report(Report),
     /// From an operator.
+    #[tag(3)]
     PolicyProposal(PolicyProposal),
     /// From an auditor.
+    #[tag(4)]
     Post(Post),
     /// From an operator of release 0.2.0 or earlier.
+    #[tag(5)]
     Approval(Approval),
     /// Version 1 attested the cut-off of a date with it. It has no effect.
+    #[tag(6)]
     CutOffV1(FirmId, SettlementDate),
     /// From an auditor.
+    #[tag(7)]
     DiskReport(DiskReport),
     /// From an auditor.
+    #[tag(8)]
     SubstituteReport(SubstituteReport),
     /// From a ledger node of release 0.2.0.
+    #[tag(9)]
     Time(TimeAttestation),
     /// From a ledger node.
+    #[tag(10)]
     Seal(Seal),
     /// From a gateway.
+    #[tag(11)]
     ShardClaim(ShardClaim),
     /// From a ledger node.
+    #[tag(12)]
     SegmentReport(Box<SegmentReport>),
     /// From a ledger node.
+    #[tag(13)]
     Liveness(LivenessReport),
     /// From a ledger node of release 0.3.0, for [`ProtocolVersion::V3`].
+    #[tag(14)]
     ActivationV3(Activation),
     /// From a ledger node.
+    #[tag(15)]
     ReceiptReport(ReceiptReport),
     /// One vote of an auditor's report, which a gateway or another holder submits.
+    #[tag(16)]
     RelayedVote(Box<SignedVote>),
     /// From an operator.
+    #[tag(17)]
     ApprovalRequest(ApprovalRequest),
     /// From a ledger node.
+    #[tag(18)]
     ClockReading(ClockReading),
     /// From a ledger node.
+    #[tag(19)]
     HistoryReport(HistoryReport),
     /// From a ledger node.
+    #[tag(20)]
     Activation(ProtocolVersion, Activation),
     /// From a ledger node: seals its vote receipts.
-    VoteSeal(#[serde(deserialize_with = "codec::since_v4::deserialize_variant")] Seal),
+    #[tag(21, V4)]
+    VoteSeal(Seal),
 }
 
 impl EntryBody {

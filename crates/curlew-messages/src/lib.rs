@@ -33,6 +33,7 @@ pub mod roster;
 pub mod segment;
 pub mod shards;
 pub mod substitution;
+mod tagged;
 pub mod verdict_votes;
 pub mod witness;
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
+use curlew_derive::Tagged;
 use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
@@ -28,32 +29,42 @@ use crate::verdict_votes::HeldBatch;
 use crate::{IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Tagged)]
+#[serde(remote = "Self")]
 pub enum Message<'a> {
     /// To a ledger node: replaces the sender's subscription, or ends it.
+    #[tag(0)]
     Subscribe(Option<Subscription>),
     /// To a ledger node: an encoded [`Entry`](crate::entry::Entry) to order.
+    #[tag(1)]
     Entry(#[serde(with = "serde_bytes")] &'a [u8]),
     /// To a ledger node: asks for the content of a policy version.
+    #[tag(2)]
     GetPolicy {
         /// The version.
         version: u64,
     },
     /// From a gateway to a ledger node: asks for the parts of a certificate.
+    #[tag(3)]
     GetEvidence(EvidenceRequest),
     /// From a ledger node: the first message of each subscription. From a gateway: precedes
     /// [`Self::Acceptance`].
+    #[tag(4)]
     BeaconKey(BeaconKeyCertificate),
     /// From a ledger node: the next block of a subscription.
+    #[tag(5)]
     Block(FeedItem<'a>),
     /// From a ledger node without a subscription: its latest block.
+    #[tag(6)]
     Confirmation(Confirmation),
     /// From an auditor to every ledger node: shows that it [is running](crate::liveness).
+    #[tag(7)]
     Heartbeat {
         /// The last block that the auditor has processed.
         height: u64,
     },
     /// From a ledger node: the reply to [`Self::GetPolicy`].
+    #[tag(8)]
     Policy {
         /// The version.
         version: u64,
@@ -62,6 +73,7 @@ pub enum Message<'a> {
         content: &'a [u8],
     },
     /// From a ledger node: the reply to [`Self::GetEvidence`].
+    #[tag(9)]
     Evidence {
         /// The request.
         request_id: u64,
@@ -69,53 +81,68 @@ pub enum Message<'a> {
         evidence: Box<Evidence>,
     },
     /// From a gateway to an auditor: its shares of one batch.
+    #[tag(10)]
     Deal(#[serde(borrow)] Deal<'a>),
     /// From a gateway to a substitute: the shares of one batch for the named seats.
+    #[tag(11)]
     SubstituteDeal(SeatMap, #[serde(borrow)] Deal<'a>),
     /// From a [witness](crate::witness) to the holders: by batch, the transactions whose
     /// evidence it has stored.
+    #[tag(12)]
     Receipts(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<(u64, Acceptance)>,
     ),
     /// From a witness to a gateway: the seats of a batch that are late after 6 acknowledgements.
+    #[tag(13)]
     LateSeats(u64, SeatMap),
     /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
+    #[tag(14)]
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: the sender's answers for accepted transactions of the recipient.
+    #[tag(15)]
     Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
     /// Between auditors: answers for acknowledged transactions, under the sender's
     /// [keys](crate::answer_key).
+    #[tag(16)]
     EncryptedAnswers(#[serde(with = "crate::answer_list")] Vec<Answer>),
     /// From a holder to a witness: shares of those keys.
+    #[tag(17)]
     KeyDeposits(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<KeyDeposit>,
     ),
     /// From a witness to the holders, before its receipts: the shares for wholly receipted batches.
+    #[tag(18)]
     KeyReleases(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<KeyRelease>,
     ),
     /// From a holder that lacks answers to another holder: asks for its answers, by batch.
+    #[tag(19)]
     GetAnswers(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<(u64, IndexSet)>,
     ),
     /// From an auditor to a gateway: its votes on that member's transactions.
+    #[tag(20)]
     Votes(Vec<SignedVote>),
     /// From a gateway to a holder or a witness: the [votes to store](crate::verdict_votes) with the batch
     /// at this position.
+    #[tag(21)]
     StoreVotes(u64, Vec<SignedVote>),
     /// From a holder or, as a *vote receipt*, from a witness: the transactions of a batch for which 4
     /// matching votes are durable.
+    #[tag(22)]
     VotesStored(u64, IndexSet),
     /// From a gateway to an auditor: asks for its unsettled batches of that member.
+    #[tag(23)]
     GetHeldBatches {
         /// The sender's local time, repeated in the reply.
         request_ms: u64,
     },
     /// From an auditor: the reply to [`Self::GetHeldBatches`], unverified.
+    #[tag(24)]
     HeldBatches {
         /// The time of the request.
         request_ms: u64,
@@ -125,6 +152,7 @@ pub enum Message<'a> {
         batches: Vec<HeldBatch>,
     },
     /// To a ledger node: asks for the changes that lead from one roster version to a later one.
+    #[tag(25)]
     GetRoster {
         /// The version that the sender has.
         known_version: u32,
@@ -132,6 +160,7 @@ pub enum Message<'a> {
         version: u32,
     },
     /// From a ledger node: the reply to [`Self::GetRoster`].
+    #[tag(26)]
     Roster {
         /// The version before the first change.
         known_version: u32,
@@ -139,21 +168,25 @@ pub enum Message<'a> {
         changes: RosterChanges,
     },
     /// To a ledger node: asks for the next blocks that have maintenance events.
+    #[tag(27)]
     GetMaintenanceBlocks {
         /// The last block that the sender has.
         after_height: u64,
     },
     /// From a ledger node: the reply to [`Self::GetMaintenanceBlocks`], by ascending height.
+    #[tag(28)]
     MaintenanceBlocks(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
     /// To a ledger node: asks for the height of the last block that it has stored, final or not.
+    #[tag(29)]
     GetHeight {
         /// Repeated in the reply.
         request_id: u64,
     },
     /// From a ledger node: the reply to [`Self::GetHeight`].
+    #[tag(30)]
     Height {
         /// The request.
         request_id: u64,
@@ -161,6 +194,7 @@ pub enum Message<'a> {
         height: u64,
     },
     /// From a gateway to a ledger node: asks for the submissions of its member's other replicas.
+    #[tag(31)]
     GetEntries {
         /// The block.
         height: u64,
@@ -169,6 +203,7 @@ pub enum Message<'a> {
         indices: Vec<u32>,
     },
     /// From a ledger node: the reply to [`Self::GetEntries`], unverified.
+    #[tag(32)]
     Entries {
         /// The block.
         height: u64,
@@ -177,22 +212,29 @@ pub enum Message<'a> {
         entries: Vec<(u32, Bytes)>,
     },
     /// To a ledger node: asks for its status.
+    #[tag(33)]
     GetStatus,
     /// From a ledger node: the reply to [`Self::GetStatus`].
+    #[tag(34)]
     Status(Box<Status>),
     /// Between auditors: a part of a job's message.
+    #[tag(35)]
     JobFragment(JobFragment),
     /// From a gateway to an auditor: asks for its shares of all that member's vectors of totals.
+    #[tag(36)]
     GetTotals,
     /// From an auditor: the reply to [`Self::GetTotals`] for one date, unverified.
+    #[tag(37)]
     Totals(
         SettlementDate,
         #[serde(deserialize_with = "deserialize_bounded::<{ TotalsShare::MAX_COPY_COUNT }, _, _>")]
         Vec<TotalsShare>,
     ),
     /// To a ledger node: asks for the votes on a re-audit verdict.
+    #[tag(38)]
     GetReauditVotes(VoteRequest),
     /// From a ledger node: the reply to [`Self::GetReauditVotes`], unverified.
+    #[tag(39)]
     ReauditVotes {
         /// The request.
         request_id: u64,
@@ -201,6 +243,7 @@ pub enum Message<'a> {
         votes: Vec<SignedVerdicts>,
     },
     /// To a ledger node: asks for consecutive blocks.
+    #[tag(40)]
     GetBlocks {
         /// The first block.
         first_height: u64,
@@ -208,11 +251,13 @@ pub enum Message<'a> {
         count: usize,
     },
     /// From a ledger node: the reply to [`Self::GetBlocks`].
+    #[tag(41)]
     Blocks(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
     /// From a gateway to a ledger node: asks for the leaves of all that some blocks ordered.
+    #[tag(42)]
     GetLeaves {
         /// Repeated in the reply.
         request_id: u64,
@@ -221,6 +266,7 @@ pub enum Message<'a> {
         heights: Vec<u64>,
     },
     /// From a ledger node: the reply to [`Self::GetLeaves`].
+    #[tag(43)]
     Leaves {
         /// The request.
         request_id: u64,
@@ -229,8 +275,10 @@ pub enum Message<'a> {
         blocks: Vec<BlockLeaves>,
     },
     /// From a ledger node to a gateway: its signature share for a block that orders that member's batch.
+    #[tag(44)]
     Announcement(#[serde(borrow)] Announcement<'a>),
     /// To a ledger node: a request about segments.
+    #[tag(45)]
     SegmentRequest {
         /// Repeated in the reply.
         request_id: u64,
@@ -238,6 +286,7 @@ pub enum Message<'a> {
         request: SegmentRequest,
     },
     /// From a ledger node: the reply to [`Self::SegmentRequest`].
+    #[tag(46)]
     SegmentReply {
         /// The request.
         request_id: u64,
@@ -246,12 +295,16 @@ pub enum Message<'a> {
     },
     /// From a ledger node: a requested block, such as the next of a subscription, is below the floor of this unverified
     /// event, which certified the latest segment.
+    #[tag(47)]
     Pruned(Box<CertifiedEvent>),
     /// From a ledger node to an auditor: asks it to endorse its votes in the segment with this index.
+    #[tag(48)]
     GetEndorsement(u64, EndorsementRequest),
     /// From an auditor: the reply to [`Self::GetEndorsement`].
+    #[tag(49)]
     Endorsement(u64, Endorsement),
     /// From a gateway to a ledger node or auditor: asks for the sender's stored counter, and replaces it.
+    #[tag(50)]
     SwapAdviceCounter {
         /// Repeated in the reply.
         request_id: u64,
@@ -259,6 +312,7 @@ pub enum Message<'a> {
         counter: Option<SealedCounter>,
     },
     /// The reply to [`Self::SwapAdviceCounter`].
+    #[tag(51)]
     AdviceCounter {
         /// The request.
         request_id: u64,
@@ -266,6 +320,7 @@ pub enum Message<'a> {
         previous: SealedCounter,
     },
     /// From a gateway to a ledger node: like [`Self::GetEvidence`], for several transactions of a batch.
+    #[tag(52)]
     GetBatchEvidence {
         /// Repeated in the reply.
         request_id: u64,
@@ -280,6 +335,7 @@ pub enum Message<'a> {
         heights: Vec<u64>,
     },
     /// From a ledger node: the reply to [`Self::GetBatchEvidence`].
+    #[tag(53)]
     BatchEvidence {
         /// The request.
         request_id: u64,
@@ -287,14 +343,17 @@ pub enum Message<'a> {
         evidence: Option<BatchEvidence>,
     },
     /// From an auditor to a relay, or from that to another auditor: a packet of a tunnel.
+    #[tag(54)]
     Relay(#[serde(borrow)] Envelope<'a>),
     /// To a ledger node: asks which auditors it finds [silent](crate::liveness::Condition::Silent),
     /// including those that its liveness report omits.
+    #[tag(55)]
     GetSilentAuditors {
         /// Repeated in the reply.
         request_id: u64,
     },
     /// From a ledger node: the reply to [`Self::GetSilentAuditors`], unverified.
+    #[tag(56)]
     SilentAuditors {
         /// The request.
         request_id: u64,
@@ -304,15 +363,19 @@ pub enum Message<'a> {
     },
     /// From a gateway to an auditor: the sender's local time. The reply shows that every earlier frame of the
     /// connection has arrived.
+    #[tag(57)]
     Ping(u64),
     /// From an auditor: the reply to [`Self::Ping`], with the same value.
+    #[tag(58)]
     Pong(u64),
     /// From a gateway to a witness: asks for the votes that it stores with the batches at these positions.
+    #[tag(60)]
     GetStoredVotes(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<u64>,
     ),
     /// From a witness: the reply to [`Self::GetStoredVotes`] for the unsettled batches, unverified.
+    #[tag(61)]
     StoredVotes(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<(u64, Vec<SignedVote>)>,

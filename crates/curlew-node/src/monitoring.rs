@@ -154,7 +154,15 @@ impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let NodeStatus { readiness, samples } = &*self.0.borrow();
         let ready = Sample::gauge("ready", "1 while /ready succeeds", readiness.is_ok().into());
-        samples.iter().chain([&ready]).try_for_each(|sample| sample.encode(&mut encoder))
+        let undecodable = Sample::counter(
+            "undecodable_frames",
+            "Frames from peers that are malformed or of another protocol version",
+            curlew_messages::codec::count_undecodable_frames(),
+        );
+        samples
+            .iter()
+            .chain([&ready, &undecodable])
+            .try_for_each(|sample| sample.encode(&mut encoder))
     }
 }
 
@@ -211,7 +219,7 @@ fn register_build_info(registry: &mut Registry) {
     let info = Family::<_, Gauge>::default();
     let labels = [
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
-        ("protocol_version", curlew_transport::PROTOCOL_VERSION.to_string()),
+        ("protocol_version", curlew_messages::ProtocolVersion::LATEST.to_string()),
     ];
     info.get_or_create(&labels).set(1);
     registry.register("curlew_build_info", "The release and its protocol version", info);

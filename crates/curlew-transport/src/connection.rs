@@ -265,7 +265,7 @@ impl<P: PeerId> Connection<'_, P> {
     }
 
     fn flush_ciphertext(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Session { socket, tls } = &mut *self.session;
+        let Session { socket, tls, .. } = &mut *self.session;
         while tls.wants_write() {
             match tls.write_tls(&mut NonblockingWriter { socket, context }) {
                 Ok(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),

@@ -181,6 +181,13 @@ impl<P: PeerId> Endpoint<P> {
         self.with_link(peer, |link| link.is_connected()).unwrap_or(false)
     }
 
+    /// Returns each connected peer with the latest protocol version that it can speak.
+    pub fn list_peer_versions(&self) -> Vec<(P, u8)> {
+        let table = self.0.peers.read();
+        let connected = table.by_id.iter().filter(|(_, task)| task.link.is_connected());
+        connected.map(|(&id, task)| (id, task.link.peer_version.load(Ordering::Relaxed))).collect()
+    }
+
     /// The listener's address, with the port that the kernel chose if port 0 was configured.
     pub fn local_address(&self) -> Option<SocketAddr> {
         self.0.local_address

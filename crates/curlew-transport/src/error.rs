@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_crypto::PublicKey;
 
-use crate::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
+use crate::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
 
 /// A message that was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,9 +48,9 @@ pub(crate) enum ConnectionError {
         "peer has protocol version {actual}, expected {expected}; upgrade the older of the two"
     )]
     VersionMismatch { expected: u32, actual: u32 },
-    #[error("peer reports no protocol version, like release 0.1.0, expected {PROTOCOL_VERSION}")]
+    #[error("peer reports no protocol version, like release 0.1.0, expected {}", PROTOCOL_VERSIONS.end())]
     UnreportedVersion,
-    #[error("peer has the same protocol version, but another genesis")]
+    #[error("peer has a common protocol version, but another genesis")]
     NetworkMismatch,
     #[error("public key {0} is not in the peer list")]
     UnknownKey(PublicKey),

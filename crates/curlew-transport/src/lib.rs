@@ -45,7 +45,7 @@ pub use delay::start_delay_proxy;
 pub use descriptors::{get_connection_limit, get_handshake_limit};
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
-pub use tls::PROTOCOL_VERSION;
+pub use tls::PROTOCOL_VERSIONS;
 pub use tunnel::{TunnelFactory, TunnelSession};
 
 /// The largest message that can be sent, and the ceiling of [`Peer::max_frame_bytes`].

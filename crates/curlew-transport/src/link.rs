@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::task::Waker;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub(crate) struct Link<P> {
     pub(crate) peer: Peer<P>,
     /// Shared by the instances of the peer's key.
     pub(crate) long_frame_permits: Arc<Semaphore>,
+    /// The latest protocol version of the peer, from its last handshake.
+    pub(crate) peer_version: AtomicU8,
     /// Signalled to abort the current connection.
     pub(crate) abort_request: Notify,
     state: Mutex<State>,
@@ -74,8 +77,17 @@ impl<P: PeerId> Link<P> {
         events: mpsc::UnboundedSender<Delivery<P>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (abort_request, state, queue_space) = Default::default();
-        Self { peer, long_frame_permits, abort_request, state, queue_space, events, metrics }
+        let (peer_version, abort_request, state, queue_space) = Default::default();
+        Self {
+            peer,
+            long_frame_permits,
+            peer_version,
+            abort_request,
+            state,
+            queue_space,
+            events,
+            metrics,
+        }
     }
 
     pub(crate) fn is_connected(&self) -> bool {

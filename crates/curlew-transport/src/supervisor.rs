@@ -20,7 +20,7 @@ use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
 use crate::telemetry::{Metrics, RateLimitedLog};
-use crate::tls::{Handshaker, PROTOCOL_VERSION, Session};
+use crate::tls::{Handshaker, PROTOCOL_VERSIONS, Session};
 
 const MIN_BACKOFF_MS: u64 = 20;
 const MAX_BACKOFF_MS: u64 = 1000;
@@ -44,7 +44,7 @@ impl Services {
         network_id: Digest,
     ) -> std::io::Result<Self> {
         Ok(Self {
-            handshaker: Handshaker::new(keystore, instance, network_id, PROTOCOL_VERSION)
+            handshaker: Handshaker::new(keystore, instance, network_id, PROTOCOL_VERSIONS)
                 .map_err(std::io::Error::other)?,
             metrics: Arc::default(),
             peer_count: AtomicUsize::new(0),
@@ -95,6 +95,7 @@ pub(crate) async fn supervise_link<P: PeerId>(
         })
         .await;
         let abort_request = link.abort_request.notified();
+        link.peer_version.store(session.peer_version, Ordering::Relaxed);
         link.mark_connected();
         let start = Instant::now();
         let error = tokio::select! {

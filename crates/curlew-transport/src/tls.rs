@@ -4,6 +4,7 @@
 //! afterwards, before any message is sent or read.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,12 +25,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::error::{ConnectionError, run_with_timeout};
-use crate::frame::HEARTBEAT;
 use crate::socket::Socket;
 
-/// The version of the messages between nodes. Peers with different versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 4;
-/// The ALPN protocol of peers that share no other. Each sends its [`PROTOCOL_VERSION`] as 4 big-endian
+/// The protocol versions that this release can speak. Two peers connect if they have one in common.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u8> = 4..=4;
+/// The ALPN protocol of peers that share no other. Each sends its latest version as 4 big-endian
 /// bytes, and closes. No later version may change this.
 const VERSION_EXCHANGE_PROTOCOL: &[u8] = b"curlew/version";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,13 +41,25 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 42, 0x30, 5, 0x06, 3, 0x2b, 0x65, 0x70,
 pub(crate) struct Session {
     pub(crate) socket: Socket,
     pub(crate) tls: rustls::Connection,
+    /// The latest protocol version that the peer states it can speak.
+    pub(crate) peer_version: u8,
 }
 
 pub(crate) struct Handshaker {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     instance: u8,
-    version: u32,
+    versions: RangeInclusive<u8>,
+}
+
+/// Returns one ALPN protocol for each of `versions`, latest first. The listener selects the first that
+/// the dialer offers too.
+pub(crate) fn list_protocols(
+    prefix: &str,
+    versions: RangeInclusive<u8>,
+    network_id: Digest,
+) -> Vec<Vec<u8>> {
+    versions.rev().map(|version| format!("{prefix}/{version}/{network_id}").into_bytes()).collect()
 }
 
 /// Returns the configurations of both sides, which offer the ALPN `protocols`.
@@ -97,14 +109,12 @@ impl Handshaker {
         keystore: Arc<dyn Keystore>,
         instance: u8,
         network_id: Digest,
-        version: u32,
+        versions: RangeInclusive<u8>,
     ) -> Result<Self, Error> {
-        let protocols = vec![
-            format!("curlew/{version}/{network_id}").into_bytes(),
-            VERSION_EXCHANGE_PROTOCOL.into(),
-        ];
+        let mut protocols = list_protocols("curlew", versions.clone(), network_id);
+        protocols.push(VERSION_EXCHANGE_PROTOCOL.into());
         let (client, server) = create_configs(keystore, protocols)?;
-        Ok(Self { connector: client.into(), acceptor: server.into(), instance, version })
+        Ok(Self { connector: client.into(), acceptor: server.into(), instance, versions })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -121,16 +131,13 @@ impl Handshaker {
             if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
                 return Err(self.exchange_versions(stream).await?);
             }
-            stream.write_all(&[self.instance, expected_instance]).await?;
+            stream.write_all(&[self.instance, expected_instance, *self.versions.end()]).await?;
             stream.flush().await?;
             // A TLS 1.3 client finishes before the server has seen its key, so the listener
-            // confirms admission with a heartbeat.
-            let mut greeting = [0; HEARTBEAT.len()];
-            if stream.read_exact(&mut greeting).await.is_err() || greeting != HEARTBEAT {
-                return Err(ConnectionError::NotAdmitted);
-            }
+            // confirms admission with its latest version.
+            let peer_version = stream.read_u8().await.map_err(|_| ConnectionError::NotAdmitted)?;
             let (socket, tls) = stream.into_inner();
-            Ok(Session { socket, tls: tls.into() })
+            Ok(Session { socket, tls: tls.into(), peer_version })
         })
         .await
     }
@@ -147,17 +154,17 @@ impl Handshaker {
             if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
                 return Err(self.exchange_versions(stream).await?);
             }
-            let mut instances = [0; 2];
-            stream.read_exact(&mut instances).await?;
-            let [dialer_instance, actual] = instances;
+            let mut greeting = [0; 3];
+            stream.read_exact(&mut greeting).await?;
+            let [dialer_instance, actual, peer_version] = greeting;
             if actual != self.instance {
                 return Err(ConnectionError::InstanceMismatch { expected: self.instance, actual });
             }
             let peer = find_peer(key, dialer_instance).ok_or(ConnectionError::UnknownKey(key))?;
-            stream.write_all(&HEARTBEAT).await?;
+            stream.write_u8(*self.versions.end()).await?;
             stream.flush().await?;
             let (socket, tls) = stream.into_inner();
-            Ok((peer, Session { socket, tls: tls.into() }))
+            Ok((peer, Session { socket, tls: tls.into(), peer_version }))
         })
         .await
     }
@@ -167,11 +174,14 @@ impl Handshaker {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> std::io::Result<ConnectionError> {
-        stream.write_u32(self.version).await?;
+        let expected = u32::from(*self.versions.end());
+        stream.write_u32(expected).await?;
         stream.flush().await?;
         Ok(match stream.read_u32().await? {
-            actual if actual == self.version => ConnectionError::NetworkMismatch,
-            actual => ConnectionError::VersionMismatch { expected: self.version, actual },
+            actual if u8::try_from(actual).is_ok_and(|it| self.versions.contains(&it)) => {
+                ConnectionError::NetworkMismatch
+            }
+            actual => ConnectionError::VersionMismatch { expected, actual },
         })
     }
 }
@@ -321,10 +331,36 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn peers_select_their_latest_common_version_and_learn_each_others_latest() {
+        let keystore = Arc::new(SoftwareKeystore::from_seed(&[0; 32].into()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let create_socket =
+            |stream| Socket::new(stream, HANDSHAKE_TIMEOUT, Arc::default()).unwrap();
+        for (ranges, expected) in
+            [([4..=4, 4..=5], 4), ([4..=5, 4..=4], 4), ([4..=5, 4..=5], 5), ([5..=6, 4..=5], 5)]
+        {
+            let [dialer, acceptor] = (ranges.clone())
+                .map(|range| Handshaker::new(keystore.clone(), 0, Digest([0; 32]), range).unwrap());
+            let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let inbound = listener.accept().await.unwrap().0;
+            let (dialed, accepted) = tokio::join!(
+                dialer.connect(create_socket(outbound), keystore.public_key(), 0),
+                acceptor.accept(create_socket(inbound), |_, _| Some(())),
+            );
+            let protocol = &list_protocols("curlew", expected..=expected, Digest([0; 32]))[0];
+            for (session, range) in [accepted.unwrap().1, dialed.unwrap()].iter().zip(ranges) {
+                assert_eq!(session.tls.alpn_protocol(), Some(&protocol[..]));
+                assert_eq!(session.peer_version, *range.end());
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn both_peers_name_the_mismatched_version_or_network() {
         let keystore = Arc::new(SoftwareKeystore::from_seed(&[0; 32].into()));
         let create_handshaker = |network_id, version| {
-            Handshaker::new(keystore.clone(), 0, Digest([network_id; 32]), version).unwrap()
+            Handshaker::new(keystore.clone(), 0, Digest([network_id; 32]), version..=version)
+                .unwrap()
         };
         let create_socket =
             |stream| Socket::new(stream, HANDSHAKE_TIMEOUT, Arc::default()).unwrap();

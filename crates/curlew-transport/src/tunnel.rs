@@ -9,7 +9,9 @@ use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerCon
 
 use crate::error::ConnectionError;
 use crate::frame::{Decoder, encode_header};
-use crate::tls::{PROTOCOL_VERSION, check_peer_key, create_configs, get_server_name};
+use crate::tls::{
+    PROTOCOL_VERSIONS, check_peer_key, create_configs, get_server_name, list_protocols,
+};
 
 const CONFIG_IS_VALID: &str = "the provider supports TLS 1.3";
 
@@ -23,9 +25,9 @@ pub struct TunnelFactory {
 impl TunnelFactory {
     /// A received message over `max_frame_bytes` fails its session.
     pub fn new(keystore: Arc<dyn Keystore>, network_id: Digest, max_frame_bytes: usize) -> Self {
-        // No listener has this protocol, so a relay cannot turn a tunnel into a connection.
-        let protocol = format!("curlew/tunnel/{PROTOCOL_VERSION}/{network_id}").into_bytes();
-        let (client, server) = create_configs(keystore, vec![protocol]).expect(CONFIG_IS_VALID);
+        // No listener has these protocols, so a relay cannot turn a tunnel into a connection.
+        let protocols = list_protocols("curlew/tunnel", PROTOCOL_VERSIONS, network_id);
+        let (client, server) = create_configs(keystore, protocols).expect(CONFIG_IS_VALID);
         Self { client, server, max_frame_bytes }
     }
 

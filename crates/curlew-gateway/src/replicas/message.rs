@@ -24,7 +24,7 @@ pub struct ReplicaFrame(pub(super) ReplicaMessage);
 impl ReplicaFrame {
     /// Returns `None` if `frame` is malformed.
     pub fn decode(frame: &[u8]) -> Option<Self> {
-        curlew_messages::codec::decode(frame).ok().map(Self)
+        curlew_messages::codec::decode_frame(frame).map(Self)
     }
 
     /// Whether the frame is a heartbeat, which may be handled before earlier frames.

@@ -64,6 +64,7 @@ impl Harness {
 
     fn apply_events(&mut self, events: Vec<Event>) {
         let header = Header {
+            beacon_key_index: 0,
             height: self.reference.height() + 1,
             policy: None,
             roster: self.network.roster_id(),

@@ -112,7 +112,7 @@ impl<H: Host> Server<H> {
 
     /// Handles a frame from an authenticated peer. An unexpected one is dropped.
     pub fn handle_frame(&mut self, now_ms: u64, peer: NodeId, frame: &Bytes) {
-        let Ok(message) = codec::decode(frame) else { return };
+        let Some(message) = codec::decode_frame(frame) else { return };
         match message {
             Message::Entry(entry) => self.submit_entry(now_ms, peer, entry),
             Message::KeyDeposits(deposits) => {

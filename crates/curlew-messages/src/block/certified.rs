@@ -110,7 +110,8 @@ impl SignedResult {
             let header = &block.result.header;
             (header.height, hash_result(header, block.get_event_tree().root()), block.signature)
         });
-        verifier.verify_all(&Vec::from_iter(claims)).then_some(blocks)
+        let has_first_key = blocks.iter().all(|block| block.result.header.beacon_key_index == 0);
+        (has_first_key && verifier.verify_all(&Vec::from_iter(claims))).then_some(blocks)
     }
 
     fn decode(&self) -> Option<CertifiedBlock> {
@@ -174,6 +175,7 @@ fn verify_result(
     signature: &BeaconSignature,
 ) -> Result<(), UncertifiedError> {
     event_root
+        .filter(|_| header.beacon_key_index == 0)
         .and_then(|root| verifier.verify(header.height, &hash_result(header, root), signature).ok())
         .ok_or(UncertifiedError { height: header.height })
 }

@@ -226,7 +226,7 @@ impl Driver {
             }
             Event::Message(peer, frame) if self.router.handle_frame(now_ms, peer, &frame) => {}
             Event::Message(peer, frame) => {
-                let Ok(message) = codec::decode(&frame) else { return Ok(()) };
+                let Some(message) = codec::decode_frame(&frame) else { return Ok(()) };
                 self.ledger.handle_message(peer, &message, &frame);
                 self.gateway.handle_message(now_ms, peer, message)?;
             }

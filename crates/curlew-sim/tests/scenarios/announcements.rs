@@ -50,6 +50,7 @@ impl TestFollower {
 
     fn create_block_with(&self, height: u64, network: &Network, next_position: u64) -> TestBlock {
         let header = Header {
+            beacon_key_index: 0,
             height,
             policy: None,
             roster: network.roster_id(),
