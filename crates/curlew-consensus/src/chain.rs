@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use curlew_crypto::Digest;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use crate::block::{Block, HashedBlock, Header};
 use crate::committee::ValidatorSet;
@@ -31,6 +31,8 @@ pub struct Candidate {
     /// At least one of `body` and `location` is set.
     body: Mutex<Option<Arc<HashedBlock>>>,
     location: Mutex<Option<Location>>,
+    /// Set once the block is synced.
+    pub durability: OnceCell<()>,
 }
 
 impl Candidate {
@@ -41,6 +43,7 @@ impl Candidate {
             received_at: Instant::now(),
             body: Mutex::new(Some(Arc::new(block))),
             location: Mutex::new(None),
+            durability: OnceCell::new(),
         })
     }
 

@@ -36,6 +36,7 @@ pub struct Metrics {
     pub depleted_quotas: Gauge,
     pub delayed_proposals: Counter,
     pub nullified_views: Counter,
+    pub sent_certificates: Counter,
     pub equivocations: Counter,
     pub invalid_shares: Counter,
     pub installed_snapshots: Counter,
@@ -57,6 +58,7 @@ impl Metrics {
             delayed_proposals: context
                 .counter("delayed_proposals", "Proposals whose entries had to be fetched"),
             nullified_views: context.counter("nullified_views", "Views that a quorum skipped"),
+            sent_certificates: context.counter("sent_certificates", "Certificates sent to a peer"),
             equivocations: context.counter("equivocations", "Conflicting votes received"),
             invalid_shares: context.counter("invalid_shares", "Invalid signature shares received"),
             installed_snapshots: context.counter("installed_snapshots", "Snapshots downloaded"),

@@ -44,7 +44,7 @@ pub struct Pacer {
     /// The smoothed time that this node takes to execute and certify a block.
     execution_time: Duration,
     /// The round trip to the nearest quorum.
-    pub(crate) round_trip: Duration,
+    pub round_trip: Duration,
     /// What the state machine asks for.
     pub requested_interval: Duration,
     /// Whether the state machine needs blocks even without entries.

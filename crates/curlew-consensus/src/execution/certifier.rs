@@ -14,6 +14,7 @@ use curlew_beacon::{
 use curlew_crypto::Digest;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::BeaconSetup;
 use super::membership::Membership;
@@ -27,6 +28,10 @@ use crate::sync::{Request, Response};
 const MAX_HEIGHTS_AHEAD: u64 = 64;
 /// Without a signature after this long, the node repeats its share and asks peers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a node with f + 1 shares waits for 2f + 1, which need no pairing.
+const SHARE_WAIT: Duration = Duration::from_millis(3);
+/// After such a wait has failed, the node does not wait for this many heights.
+const UNAWAITED_HEIGHT_COUNT: u64 = 16;
 
 /// What a share signs, in the order of signing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +62,8 @@ pub struct Certifier {
     suspects: BTreeSet<usize>,
     /// Unverified complete signatures from a peer that is ahead.
     fetched: BTreeMap<u64, BeaconSignature>,
+    /// The first height at which this node waits for 2f + 1 shares again.
+    awaited_height: u64,
 }
 
 impl Certifier {
@@ -64,7 +71,7 @@ impl Certifier {
         let verifier = BeaconVerifier::new(node.config.network_id, &setup.certificate.key)
             .expect("a key with an honest dealer is not the identity");
         let (shares, suspects, fetched) = Default::default();
-        Self { node, setup, membership, verifier, shares, suspects, fetched }
+        Self { node, setup, membership, verifier, shares, suspects, fetched, awaited_height: 0 }
     }
 
     /// Returns the verified signature over `result_digest` at the application height `height`.
@@ -156,6 +163,7 @@ impl Certifier {
         }
 
         let mut retry = std::pin::pin!(tokio::time::sleep(RETRY_INTERVAL));
+        let mut wait_deadline = None;
         loop {
             let queued = std::iter::from_fn(|| receiver.receive().now_or_never());
             for received in queued.take(self.membership.peer_keys.len()) {
@@ -163,11 +171,16 @@ impl Certifier {
             }
             let signature =
                 own_index.and_then(|index| self.combine_without_pairing(subject, index));
-            if let Some(signature) =
-                signature.or_else(|| self.recover_signature(subject, &message, is_valid))
-            {
+            let is_waiting = own_index.is_some() && self.is_share_wait_useful(subject);
+            if is_waiting {
+                wait_deadline.get_or_insert_with(|| Instant::now() + SHARE_WAIT);
+            }
+            let recover =
+                || (!is_waiting).then(|| self.recover_signature(subject, &message, is_valid))?;
+            if let Some(signature) = signature.or_else(recover) {
                 return Ok(signature);
             }
+            let wait = async { tokio::time::sleep_until(wait_deadline?).map(Some).await };
             tokio::select! {
                 biased;
                 () = &mut retry => {
@@ -175,8 +188,20 @@ impl Certifier {
                     retry.set(tokio::time::sleep(RETRY_INTERVAL));
                 }
                 received = receiver.receive() => self.add_share(subject, received?),
+                Some(()) = wait, if is_waiting => {
+                    self.awaited_height = subject.height + UNAWAITED_HEIGHT_COUNT;
+                }
             }
         }
+    }
+
+    /// Whether the shares of `subject` suffice for a pairing, and further ones are likely to save it.
+    fn is_share_wait_useful(&self, subject: Subject) -> bool {
+        let senders = self.shares.get(&subject).into_iter().flat_map(BTreeMap::keys);
+        let share_count = senders.filter(|index| !self.suspects.contains(index)).count();
+        let fault_tolerance = get_fault_tolerance(self.membership.peer_keys.len());
+        subject.height >= self.awaited_height
+            && (fault_tolerance + 1..=2 * fault_tolerance).contains(&share_count)
     }
 
     fn add_share(&mut self, current: Subject, (peer, received): (PeerKey, SignatureShare)) {

@@ -13,6 +13,7 @@ use curlew_crypto::Digest;
 use curlew_ordering::ELAPSED_TOLERANCE;
 use tokio::sync::oneshot;
 
+use super::certificates::CertificateSender;
 use super::scheduler::State;
 use super::{Activity, Proposal, progress};
 use crate::block::{Block, HashedBlock, Header};
@@ -32,6 +33,7 @@ type Context = types::Context<sha256::Digest, ed25519::PublicKey>;
 pub struct Adapter {
     pub node: Arc<Node>,
     pub committee: Arc<ValidatorSet>,
+    pub certificates: CertificateSender,
 }
 
 /// Runs `task` until it ends or Simplex drops the receiver.
@@ -51,11 +53,11 @@ fn spawn_request<T: Send + 'static>(
 /// Makes `candidate` durable. A second call waits for the first and syncs nothing.
 async fn persist_block(node: Arc<Node>, candidate: Arc<Candidate>) -> Option<()> {
     node.stored_height.fetch_max(candidate.header.height, Ordering::SeqCst);
-    let task_node = node.clone();
-    let outcome = run_blocking(move || {
-        task_node.archive.sync_through(task_node.chain.store(&candidate, &task_node.archive)?)
-    });
-    node.check_storage(outcome.await)
+    let (task_node, task_candidate) = (node.clone(), candidate.clone());
+    let store = move || {
+        task_node.archive.sync_through(task_node.chain.store(&task_candidate, &task_node.archive)?)
+    };
+    node.check_storage(candidate.durability.get_or_try_init(|| run_blocking(store)).await.copied())
 }
 
 fn create_header(
@@ -76,7 +78,7 @@ fn create_header(
 }
 
 async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Digest> {
-    let Adapter { node, committee } = adapter;
+    let Adapter { node, committee, .. } = adapter;
     let (epoch, view) = (committee.epoch, context.round.view().get());
     node.scheduler.update_in_epoch(epoch, |state| state.pacer.enter_view(view, Instant::now()))?;
     let parent = obtain_block(&node, Digest(context.parent.1.0), None).await;
@@ -115,7 +117,7 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
 }
 
 async fn verify_block(adapter: Adapter, context: Context, digest: Digest) -> Option<bool> {
-    let Adapter { node, committee } = adapter;
+    let Adapter { node, committee, .. } = adapter;
     let parent = obtain_block(&node, Digest(context.parent.1.0), None).await;
     let candidate = node.chain.wait_for(digest).await;
     let elapsed_ms = candidate.header.elapsed_ms;
@@ -153,7 +155,9 @@ fn accept_proposal(node: &Node, candidate: Arc<Candidate>) -> Arc<Candidate> {
     if let Some(body) = candidate.get_cached_body() {
         node.scheduler
             .update_in_epoch(candidate.header.epoch, |state| record_proposal(state, &body));
-        node.proposal.send_replace(Some(body));
+        node.proposal.send_if_modified(|latest| {
+            latest.replace(body).is_none_or(|previous| previous.digest != candidate.digest)
+        });
     }
     node.chain.insert(candidate)
 }
@@ -202,6 +206,7 @@ impl Reporter for Adapter {
     type Activity = Activity;
 
     fn report(&mut self, activity: Activity) -> Feedback {
+        self.certificates.handle_activity(&activity);
         progress::handle_activity(&self.node, &self.committee, activity);
         Feedback::Ok
     }

@@ -17,6 +17,7 @@ use commonware_utils::{NZDuration, NZUsize};
 use curlew_ordering::ViewTimeouts;
 
 use super::automaton::Adapter;
+use super::certificates::CertificateSender;
 use super::journal::{Artifact, JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
 use super::{Activity, Vote, guard, progress};
 use crate::ConsensusError;
@@ -125,7 +126,13 @@ async fn run_epoch(
 
     let timeouts = ViewTimeouts::new(node.config.min_block_interval);
     let certification_timeout = timeouts.certification;
-    let adapter = Adapter { node: node.clone(), committee: committee.clone() };
+    let (sender, certificate_receiver) = channels.certificates;
+    let certificates = CertificateSender::new(node.clone(), committee.clone(), sender);
+    let adapter = Adapter {
+        node: node.clone(),
+        committee: committee.clone(),
+        certificates: certificates.clone(),
+    };
     let config = simplex::Config {
         scheme: committee.scheme.clone(),
         elector: ValidatorSet::get_elector_config(),
@@ -162,6 +169,10 @@ async fn run_epoch(
         extension: journal.storage,
     };
     let engine = simplex::Engine::new(context, config);
-    let _ = engine.start(channels.votes, channels.certificates, channels.resolver).await;
+    let certificate_channel = (certificates.clone(), certificate_receiver);
+    tokio::select! {
+        _ = engine.start(channels.votes, certificate_channel, channels.resolver) => {}
+        () = certificates.send_due_certificates() => {}
+    }
     Err(ConsensusError::TaskStopped("consensus"))
 }

@@ -33,6 +33,7 @@ use parking_lot::Mutex;
 
 use self::memory::{BlobKey, MemoryBlob, MemoryStorage};
 use crate::context::{MonotonicContext, PacedClock};
+use crate::storage::run_blocking;
 use crate::{MAX_NODE_COUNT, codec};
 
 pub const JOURNAL_BUFFER_BYTES: std::num::NonZeroUsize = NZUsize!(16 << 10);
@@ -193,7 +194,8 @@ impl Blob for JournalBlob {
     async fn sync(&self) -> Result<(), Error> {
         let vote_count = self.count_votes().await;
         if vote_count != Some(self.saved_vote_count.load(Ordering::Relaxed)) {
-            tokio::task::block_in_place(|| self.storage.save_image())?;
+            let storage = self.storage.clone();
+            run_blocking(move || storage.save_image()).await?;
             self.saved_vote_count.store(vote_count.unwrap_or(0), Ordering::Relaxed);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Agreement on the order of blocks.
 
 mod automaton;
+mod certificates;
 mod engine;
 mod guard;
 mod journal;

@@ -29,6 +29,8 @@ fn main() {
         isolated_node_is_behind_until_it_has_caught_up,
         steps_of_the_wall_clock_do_not_stall_the_ledger,
         partition_without_a_quorum_certifies_nothing_until_it_heals,
+        voters_that_miss_votes_get_the_certificates,
+        healthy_nodes_send_few_certificates,
         ; ignored:
         random_faults_under_load_lose_no_entry
     ];
@@ -88,6 +90,32 @@ fn block_interval_follows_demand() {
             },
         );
     }
+}
+
+fn voters_that_miss_votes_get_the_certificates() {
+    let mut cluster = Cluster::new(4);
+    let partition = Partition::install(&mut cluster);
+    let mut cluster = start_all(cluster);
+    // Only node 2 then receives a quorum of votes, and it needs the others' votes to finalize.
+    cluster.kill([3]);
+    partition.cut_link([0, 1]);
+    cluster.commit_entries(2, 3);
+    cluster.assert_complete_history(0..3);
+}
+
+fn healthy_nodes_send_few_certificates() {
+    let mut cluster = start_all(Cluster::new(4));
+    let get_counts = |cluster: &mut Cluster| {
+        ["curlew_consensus_sent_certificates_total", "curlew_consensus_height"]
+            .map(|name| (0..4).map(|index| cluster.get_metric(index, name)).sum::<u64>())
+    };
+    // A broadcast of both certificates takes 6 for each node and block.
+    cluster.wait_until("a node sends at most 3 certificates for each block", |cluster| {
+        let before = get_counts(cluster);
+        cluster.commit_entries(0, 4);
+        let after = get_counts(cluster);
+        after[0] - before[0] <= 3 * (after[1] - before[1])
+    });
 }
 
 fn largest_entries_fill_several_blocks() {

@@ -3,14 +3,15 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 use super::cluster::{Cluster, allocate_address};
 
-/// The set of nodes that is cut off from the others.
+/// Two sets of nodes, as bitmaps, between which no connection works.
 #[derive(Clone, Default)]
-pub struct Partition(Arc<AtomicU32>);
+pub struct Partition(Arc<Mutex<[u32; 2]>>);
 
 impl Partition {
     /// Routes every connection of `cluster`, which must not have started, through a proxy.
@@ -36,7 +37,13 @@ impl Partition {
 
     /// Separates `indexes` from the other nodes. An empty list heals the partition.
     pub fn isolate(&self, indexes: &[usize]) {
-        self.0.store(indexes.iter().map(|index| 1 << index).sum(), Ordering::SeqCst);
+        let isolated: u32 = indexes.iter().map(|index| 1 << index).sum();
+        *self.0.lock() = [isolated, !isolated];
+    }
+
+    /// Breaks only the connection between the two nodes at `indexes`.
+    pub fn cut_link(&self, indexes: [usize; 2]) {
+        *self.0.lock() = indexes.map(|index| 1 << index);
     }
 
     fn serve(
@@ -69,8 +76,9 @@ impl Partition {
             });
             for (due_at, bytes) in receiver {
                 std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
-                let sides = link.map(|index| self.0.load(Ordering::SeqCst) >> index & 1);
-                if sides[0] != sides[1] || to.write_all(&bytes).is_err() {
+                let ends = 1 << link[0] | 1 << link[1];
+                let is_cut = self.0.lock().iter().all(|side| side & ends != 0);
+                if is_cut || to.write_all(&bytes).is_err() {
                     break;
                 }
             }
