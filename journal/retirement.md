@@ -45,4 +45,4 @@ The deleted rules stay in `compat` modules for the replay of version 3.
 ## Open
 
 Of the seeds 900,000 to 900,149, one fails, in all three modes: in 900036 a leaver loses its disk among other losses, so its repair stays unconfirmed and it waits for `--lost`.
-No row is lost. Either the ledger confirms such a repair later, or the simulator's operator must follow the remedy in the status. Neither is built.
+Its test is scripted, since a change of the protocol redraws the seed. No row is lost. Either the ledger confirms such a repair later, or the simulator's operator must follow the remedy in the status. Neither is built.

@@ -147,13 +147,6 @@ fn breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
     assert_eq!(run_seed(9640, None).violations, []);
 }
 
-/// A leaver loses its disk while auditors of 3 other firms have losses. Every row is repaired.
-#[test]
-#[should_panic(expected = "LostDisk")]
-fn known_issue_leaver_that_lost_its_disk_among_other_losses_retires_unattended() {
-    assert_eq!(run_seed(900_036, None).violations, []);
-}
-
 /// Three ledger nodes lie, and blocks are pruned after 1 s.
 #[test]
 fn replica_becomes_ready_with_lying_ledger_nodes_and_pruning() {

@@ -246,6 +246,27 @@ fn leaver_whose_lost_disk_is_fully_repaired_is_retired() {
     wait_for_retirement(simulation);
 }
 
+/// No row has all 4 lost disks among its holders, but the ledger does not know the committees.
+#[test]
+#[should_panic(expected = "Some(LostDisk)")]
+fn known_issue_leaver_that_lost_its_disk_among_other_losses_retires_unattended() {
+    let schedule = Schedule { checkpoint_interval_ms: NO_CHECKPOINTS_MS, ..Schedule::default() };
+    let simulation = &mut start_with_payments(Config { schedule, ..Config::new(0, 14) }, 12);
+    let rows = simulation.list_rows();
+    let is_repairable = |lost: &[AuditorId; 4]| {
+        let holds = |position, id: &AuditorId| rows[position].iter().any(|it| it.0 == *id);
+        lost.iter().all(|id| rows.keys().any(|position| holds(position, id)))
+            && !rows.keys().any(|position| lost.iter().all(|id| holds(position, id)))
+    };
+    let mut sets = (2..13).flat_map(|third| (1..third).map(move |second| [0, second, third, 13]));
+    let lost = sets.find_map(|ids| Some(ids.map(AuditorId)).filter(is_repairable)).unwrap();
+    erase_disks(simulation, &lost);
+    simulation.run_for(120_000);
+    assert!(simulation.list_rows().values().map(Vec::len).eq([7; 12]));
+    simulation.change_auditors(0, &[LEAVER], Departure::Drain);
+    wait_for_retirement(simulation);
+}
+
 #[test]
 fn lost_report_is_requested_again_at_growing_intervals() {
     let simulation = &mut start_with_payments(create_config(GENESIS_VERSION), 1);
