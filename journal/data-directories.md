@@ -31,3 +31,23 @@ A directory that keeps `owner` and has lost `shares` still starts and is repaire
 or `shares/vault` can be a second mount point, and [is refused](bugs/0.4.0/empty-mount-point-of-shares.md).
 
 No timer or ledger state was added. Two files were: `disk-number`, and `node.disk` beside the key.
+
+## Earlier copies
+
+A copy under the mount point has the volume's disk number. Four auditors that started on such copies, and later on their volumes, left 30 of
+200 payments with 3 holders. The first guess was that something is erased on the word of the old disk. Nothing is: the auditor stores shares in
+two directories, and the loss is whichever one is hidden.
+
+| option | result |
+| --- | --- |
+| Give an old disk no repaired rows. | New payments are stored on the copy too. |
+| Refuse every old disk. | It ends their unattended repair. |
+| Refuse a store whose incarnation the ledger has replaced. | It misses a copy that equals the volume, for which no loss is recorded, and refuses a backup that is restored twice. |
+| Refuse any other file system. | Some file system ids change at a reboot. |
+| **Refuse a directory without the latest start's number, if it is on another file system or the auditor has left it.** | Chosen. An old disk has neither property, since its newer state was overwritten. |
+
+The first design knew a directory that the auditor has left only by its inode. The review on paper found that a snapshot of a block device has the same one.
+The record therefore also has the start numbers that an earlier copy skipped, and the store's counter at each start. Those cannot replace the inodes, since a copy can equal its
+original. A snapshot that equals its volume in all of these is the same disk to the auditor, and so is the volume afterwards: an old one.
+
+With real mounts the copy never runs. On one file system it does, and the volume is then refused unchanged. No timer or ledger state was added.

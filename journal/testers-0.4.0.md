@@ -12,7 +12,7 @@ Each new mechanism also had a review on paper by a model that did not design it.
 | Wallets of other lengths, numbers, BICs in address lines, and names beside `c/o` passed. | Fixed, apart from K2 and a BIC of letters that an address line spells like a word. |
 | A re-audit misses a reading that did not fit in the size class. | Open, K1. A mark would be public and depend on the parties. Refusing such payments would refuse ordinary names. |
 | An empty mount point inside the data directory lost 20 of 200 payments. | Fixed. |
-| An earlier copy of the data directory lost 30 of 200. | Open, K7. Refusing every old disk would end their unattended repair. |
+| An earlier copy of the data directory lost 30 of 200. | [Fixed](data-directories.md#earlier-copies). |
 | An unused `accept-disk` let a later start run without the volume. | Fixed: it names the node's count of starts. |
 | A lowered daily limit read `pass` after 70 s. | Fixed. |
 

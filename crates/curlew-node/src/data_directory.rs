@@ -17,9 +17,11 @@ use anyhow::{Context, bail, ensure};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
 use curlew_messages::Network;
+use curlew_messages::maintenance::DiskCounter;
 use tracing::warn;
 
 use crate::config::{FIRST_START_CONTENT, FIRST_START_FILE_NAME, NodeConfig, Role};
+use crate::directory_history::DirectoryHistory;
 use crate::ledger::HistoryMarker;
 
 /// The file that names the network, the node and the format of a data directory.
@@ -53,6 +55,7 @@ impl<'a> DataDirectory<'a> {
             let is_refused = !self.has_data()?
                 || self.is_acceptance_expired()?
                 || self.is_replaced()?
+                || self.find_hiding_directory()?.is_some()
                 || self.find_empty_mount_point()?.is_some();
             if is_refused {
                 let number = self.read_recorded_number()?.saturating_add(1);
@@ -109,11 +112,35 @@ impl<'a> DataDirectory<'a> {
              it. If that disk is lost, {}",
             self.format_remedy()
         );
+        if let Some(path) = self.find_hiding_directory()? {
+            bail!(
+                "{} is an earlier copy of the directory that the auditor last ran on, which has \
+                 its latest shares. Mount that one's volume, or unmount what hides it. If it is \
+                 lost, {}",
+                path.display(),
+                self.format_remedy()
+            );
+        }
         Ok(())
     }
 
-    /// Records that the node runs on the disk, which must be its own. An auditor must have opened its
-    /// store, since an empty one is refused from then on.
+    /// Like [`Self::record_use`] for an auditor, which must have opened its store, since an empty one is
+    /// refused from then on. Fails if the store's `counter` shows that the auditor has left the disk.
+    pub(crate) fn record_auditor_start(&self, counter: DiskCounter) -> anyhow::Result<()> {
+        let mut history = DirectoryHistory::load(self.config)?;
+        if !self.is_newly_accepted()? && history.detect_abandoned_store(counter)? {
+            // `accept-disk` opens no store, so it needs the record.
+            history.store()?;
+            self.refuse_replaced_disk()?;
+        }
+        history.mark_start(counter)?;
+        if let Err(error) = history.store() {
+            warn!(%error, "cannot record beside key_file which directories the auditor runs on");
+        }
+        Ok(self.record_use()?)
+    }
+
+    /// Records that the node runs on the disk, which must be its own.
     pub(crate) fn record_use(&self) -> io::Result<()> {
         let stored = read_number(&self.get_path(NUMBER_FILE_NAME))?;
         let number = stored.unwrap_or(0).max(self.read_recorded_number()?);
@@ -157,6 +184,18 @@ impl<'a> DataDirectory<'a> {
         Ok(self.role == Role::Auditor && self.read_disk_number()?.is_some_and(|it| it < recorded))
     }
 
+    fn find_hiding_directory(&self) -> io::Result<Option<PathBuf>> {
+        match self.role == Role::Auditor && !self.is_newly_accepted()? {
+            true => DirectoryHistory::load(self.config)?.find_hiding_directory(),
+            false => Ok(None),
+        }
+    }
+
+    /// Whether the node has yet to run on the disk since its acceptance.
+    fn is_newly_accepted(&self) -> io::Result<bool> {
+        Ok(self.read_disk_number()? > Some(self.read_recorded_number()?))
+    }
+
     /// Whether the disk was accepted, but the node has since started on another, such as a returned volume.
     fn is_acceptance_expired(&self) -> io::Result<bool> {
         let start_count = self.read_start_count()?;
@@ -166,9 +205,7 @@ impl<'a> DataDirectory<'a> {
     /// Returns a directory of shares that looks like a volume that is not mounted, if the node has run on
     /// the disk. A deleted directory was no mount point, so nothing can return, and the store is repaired.
     fn find_empty_mount_point(&self) -> io::Result<Option<&'static str>> {
-        if self.role != Role::Auditor
-            || self.read_disk_number()? > Some(self.read_recorded_number()?)
-        {
+        if self.role != Role::Auditor || self.is_newly_accepted()? {
             return Ok(None);
         }
         let is_data = |name: &OsStr| name != "lost+found" && !name.as_bytes().starts_with(b".");

@@ -6,6 +6,7 @@ mod auditor;
 mod behaviour;
 pub mod config;
 mod data_directory;
+mod directory_history;
 pub mod distance;
 mod gateway;
 mod ledger;

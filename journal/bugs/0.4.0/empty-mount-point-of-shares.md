@@ -5,5 +5,4 @@
 **Fix.** An empty `shares` or `shares/vault`, or a dangling link in its place, needs `accept-disk`. An auditor records its disk only after it has opened
 its store, so a crash during a first start leaves no state that is refused.
 
-**Still open.** An earlier copy of the whole directory under the mount point has the same disk number, and lost 30 of 200 payments in the same
-sequence. A number that grows at each start would refuse the copy, but would also end the unattended repair of an old disk.
+An earlier copy of the whole directory under the mount point needed [a further check](../../data-directories.md#earlier-copies).

@@ -43,7 +43,7 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
     let disk = DataDirectory::new(&config.node, Role::Auditor);
-    disk.record_use().with_context(|| disk.describe_failure())?;
+    disk.record_auditor_start(store.counter()).with_context(|| disk.describe_failure())?;
     log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();

@@ -3,10 +3,11 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use curlew::cluster::{LocalCluster, Node, Topology};
-use curlew_faults::disk::{clear_directory, copy_directory};
+use curlew_faults::disk::{clear_directory, copy_directory, list_files};
+use rustix::process::Signal;
 
 use crate::harness::{BackgroundProcess, EXECUTABLE, Execution, TestCluster, wait_until};
 
@@ -119,24 +120,157 @@ fn auditor_without_the_volume_of_its_store_exits() {
     }
 }
 
-/// The rows that are repaired onto the copy have one holder fewer once the volume is back.
+fn swap_directories(first: &Path, second: &Path) {
+    let temporary = second.with_extension("swap");
+    for (source, target) in [(first, &*temporary), (second, first), (&temporary, second)] {
+        fs::rename(source, target).unwrap();
+    }
+}
+
+#[track_caller]
+fn check_earlier_copy_error(execution: Execution) {
+    execution.expect_error(&["is an earlier copy", "accept-disk"]);
+}
+
+/// The rows that are repaired onto the copy would have one holder fewer once the volume is back.
 #[test]
-#[should_panic(expected = "the auditor runs on both the copy and the volume")]
-fn known_issue_auditor_runs_on_only_one_of_a_volume_and_its_earlier_copy() {
+fn auditor_runs_on_only_one_of_a_volume_and_its_earlier_copy() {
+    let cluster = start_cluster();
+    for (index, name) in ["", "shares", "shares/intake", "shares/vault"].into_iter().enumerate() {
+        for restarts_on_volume in [true, false] {
+            let node = stop_node(&cluster, &format!("f0{}-a1", index + 1));
+            let directory = PathBuf::from_iter(node.data_directory().join(name).components());
+            let copy = cluster.get_path(format!("copy-{index}-{restarts_on_volume}"));
+            copy_directory(&directory, &copy).unwrap();
+            if restarts_on_volume {
+                start_node(&cluster, &node, "").expect_success();
+                stop_node(&cluster, &node.name);
+            }
+            swap_directories(&directory, &copy);
+            start_node(&cluster, &node, "").expect_success();
+            stop_node(&cluster, &node.name);
+            swap_directories(&directory, &copy);
+            check_earlier_copy_error(start_node(&cluster, &node, ""));
+            swap_directories(&directory, &copy);
+            start_node(&cluster, &node, "").expect_success();
+            wait_for_holders(&cluster);
+        }
+    }
+}
+
+/// A link stands for the mount.
+#[test]
+fn auditor_refuses_the_copy_that_a_move_to_a_volume_has_left() {
     let cluster = start_cluster();
     let node = stop_node(&cluster, "f01-a1");
-    let (directory, copy) = (node.data_directory(), cluster.get_path("copy"));
-    copy_directory(&directory, &copy).unwrap();
+    let (directory, original) = (node.data_directory(), cluster.get_path("original"));
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    copy_directory(&directory, volume.path()).unwrap();
+    fs::rename(&directory, &original).unwrap();
+    symlink(volume.path(), &directory).unwrap();
     start_node(&cluster, &node, "").expect_success();
-    let swap_disks = || {
+
+    // The auditor has never run on this copy, so only its file system tells it from an old disk.
+    stop_node(&cluster, &node.name);
+    let copy = cluster.get_path("copy");
+    copy_directory(&original, &copy).unwrap();
+    for path in [&original, &copy] {
+        swap_directories(&directory, path);
+        check_earlier_copy_error(start_node(&cluster, &node, ""));
+        swap_directories(&directory, path);
+    }
+    accept_disk(&cluster, &node).expect_error(&["is not lost"]);
+
+    swap_directories(&directory, &original);
+    accept_disk(&cluster, &node).expect_success();
+    start_node(&cluster, &node, "").expect_success();
+    wait_for_holders(&cluster);
+}
+
+/// The content is exchanged in place, because a snapshot of a block device has the ids of the original.
+#[test]
+fn auditor_runs_on_only_one_of_a_volume_and_its_snapshot() {
+    let cluster = start_cluster();
+    for (name, restarts_on_volume) in [("f01-a1", true), ("f02-a1", false)] {
+        let node = cluster.open_cluster().get_node(name).unwrap().clone();
+        let directory = node.data_directory();
+        let [snapshot, volume] =
+            ["snapshot", "volume"].map(|it| cluster.get_path(format!("{it}-{name}")));
+        node.pid_file().send_signal(Signal::STOP).unwrap();
+        wait_until("the snapshot is complete", || copy_directory(&directory, &snapshot).ok());
+        node.pid_file().send_signal(Signal::CONT).unwrap();
+        if restarts_on_volume {
+            stop_node(&cluster, name);
+            start_node(&cluster, &node, "").expect_success();
+        } else {
+            cluster.run_command("refresh --wait").expect_success();
+        }
+        let start_on = |source: &Path| {
+            for path in list_files(&directory).unwrap() {
+                fs::remove_file(path).unwrap();
+            }
+            copy_directory(source, &directory).unwrap();
+            start_node(&cluster, &node, "")
+        };
+        stop_node(&cluster, name);
+        copy_directory(&directory, &volume).unwrap();
+        start_on(&snapshot).expect_success();
+        stop_node(&cluster, name);
+        check_earlier_copy_error(start_on(&volume));
+        accept_disk(&cluster, &node).expect_success();
+        start_node(&cluster, &node, "").expect_success();
+        wait_for_holders(&cluster);
+    }
+}
+
+#[test]
+fn old_disk_is_repaired_unattended_however_often_it_is_restored() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    let (directory, backup) = (node.data_directory(), cluster.get_path("backup"));
+    copy_directory(&directory, &backup).unwrap();
+    start_node(&cluster, &node, "").expect_success();
+    cluster.run_command("refresh --wait").expect_success();
+    // The backup is first copied over the later files.
+    stop_node(&cluster, &node.name);
+    copy_directory(&backup, &directory).unwrap();
+    start_node(&cluster, &node, "").expect_success();
+    wait_for_holders(&cluster);
+    for keeps_directory in [true, false, false] {
         stop_node(&cluster, &node.name);
-        fs::rename(&directory, cluster.get_path("swap")).unwrap();
-        fs::rename(&copy, &directory).unwrap();
-        fs::rename(cluster.get_path("swap"), &copy).unwrap();
-        start_node(&cluster, &node, "");
-        node.pid_file().read_pid().unwrap().is_some()
-    };
-    assert!(!(swap_disks() && swap_disks()), "the auditor runs on both the copy and the volume");
+        match keeps_directory {
+            true => clear_directory(&directory).unwrap(),
+            false => fs::remove_dir_all(&directory).unwrap(),
+        }
+        copy_directory(&backup, &directory).unwrap();
+        start_node(&cluster, &node, "").expect_success();
+        wait_for_holders(&cluster);
+    }
+}
+
+#[test]
+fn four_auditors_on_earlier_copies_lose_no_payment() {
+    let cluster = start_cluster();
+    let nodes = [1, 2, 3, 4].map(|firm| stop_node(&cluster, &format!("f0{firm}-a1")));
+    let get_copy = |node: &Node| cluster.get_path(format!("copy-{}", node.name));
+    let swap_disks = |node: &Node| swap_directories(&node.data_directory(), &get_copy(node));
+    let start_nodes = || cluster.run_command("cluster up").expect_success();
+    let stop_nodes = || nodes.iter().for_each(|node| drop(stop_node(&cluster, &node.name)));
+    nodes.iter().for_each(|it| copy_directory(&it.data_directory(), &get_copy(it)).unwrap());
+    start_nodes();
+    stop_nodes();
+    nodes.iter().for_each(swap_disks);
+    start_nodes();
+    // From here on, only the copies have these auditors' shares.
+    cluster.run_command("refresh --wait").expect_success();
+    stop_nodes();
+    for node in &nodes {
+        swap_disks(node);
+        check_earlier_copy_error(start_node(&cluster, node, ""));
+        swap_disks(node);
+    }
+    start_nodes();
+    wait_for_holders(&cluster);
 }
 
 #[test]
