@@ -126,6 +126,12 @@ impl ScreeningKey {
         Self::from_digest(Digest::compute("screening-key/embedded-bic", institution))
     }
 
+    /// Returns the key by which the text before given names matches a listed party that is no person, so
+    /// `Bosch, Juan` matches `Bosch GmbH` and not a person whose alias is `Bosch`.
+    pub(crate) fn for_single_name(name: &[u8]) -> Self {
+        Self::from_digest(Digest::compute("screening-key/single-name", name))
+    }
+
     /// Returns the key of an organization's `name` without its legal forms, among those of `scope`.
     pub(crate) fn for_organization(scope: u8, name: &[u8]) -> Self {
         Self::from_digest(

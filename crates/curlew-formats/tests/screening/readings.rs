@@ -96,11 +96,45 @@ fn listed_name_matches_beside_another_name_a_number_or_a_line_break() {
     );
 }
 
-/// `Bosch, Juan` has the same syntax, and is not `Bosch GmbH`.
+/// `Bosch, Juan` has the same syntax, so whether the given names are known makes no difference.
 #[test]
-#[should_panic(expected = "Exampleflot, Ivan")]
-fn known_issue_name_of_one_word_matches_before_a_given_name() {
-    assert_matches(&read_list("Exampleflot JSC").unwrap(), "Exampleflot, Ivan", "");
+fn name_of_one_word_matches_before_a_given_name() {
+    let remarks =
+        ", Ivan|/IVAN MR|, Dr. Juan Carlos|, J.|, Maria del Carmen|, Oil and Gas|, Ivan, Moscow";
+    for (kind, entry, name) in [
+        ("Entity", "Exampleflot JSC", "Exampleflot"),
+        ("Entity", "LLC Mars", "Mars"),
+        ("Entity", "De Snipe BV", "de Snipe"),
+        ("Entity", "Dunlin-Aero Ltd", "Dunlin-Aero"),
+        ("Vessel", "Whimbrel", "Whimbrel"),
+    ] {
+        for list in [read_list(entry).unwrap(), read_ofac_entries(&[(kind, entry, "")])] {
+            for remark in remarks.split('|') {
+                assert_matches(&list, &format!("{name}{remark}"), &format!("Stilt{remark}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn family_name_matches_no_other_person() {
+    let official = read_ofac_entries(&[
+        ("Individual", "BOSCH", "<firstName>Maria</firstName>"),
+        ("Individual", "BOSCH", ""),
+    ]);
+    for list in [official, read_list("Bosch, Maria\nMaria Bosch").unwrap()] {
+        assert_matches(&list, "Bosch, Maria", "Bosch, Juan|BOSCH/JUAN MR|Bosch, J.");
+    }
+}
+
+#[test]
+fn exemption_of_a_person_clears_no_spelling_of_a_company_with_that_family_name() {
+    for (person, listed) in [("Castillo, Juan", "|Castillo"), ("Castillo, Maria del Carmen", "")] {
+        let mut list = read_list("Castillo S.A.").unwrap();
+        assert_matches(&list, person, "");
+        list.remove_keys(&read_exemptions(write_file(person)).unwrap());
+        assert_matches(&list, &format!("Castillo S.A.|Castillo Ltd{listed}"), person);
+    }
 }
 
 #[test]
@@ -111,9 +145,8 @@ fn part_of_an_ordinary_name_matches_nobody() {
     assert_matches(
         &list,
         "",
-        "Bosch, Juan|BOSCH/JUAN MR|Bosch, Dr. Juan Carlos|Bosch, J.|Bosch-Meier, Anna|Avocet, Inc.|\
-         Avocet (UK) Inc|Ivo Plover-Snipe|de Snipe, Maria|Beta Ltd, Santa Cruz|Beta Ltd - Victoria|\
-         Victoria (Vicky) Snipe|PAYER/123456|Bosch, Snipe and Stilt",
+        "Bosch-Meier, Anna|Avocet, Inc.|Avocet (UK) Inc|Ivo Plover-Snipe|Beta Ltd, Santa Cruz|\
+         Beta Ltd - Victoria|Victoria (Vicky) Snipe|PAYER/123456",
     );
 }
 
@@ -178,11 +211,4 @@ fn plain_list_counts_its_names_and_identifiers() {
 #[should_panic(expected = "Deutsche Bank")]
 fn known_issue_plain_line_of_a_bank_is_no_person() {
     assert_matches(&read_list("Deutsche Snipe Bank").unwrap(), "", "Deutsche Bank");
-}
-
-/// The table of given names decides whether one word before a comma is a family name.
-#[test]
-#[should_panic(expected = "Castillo, Maria del Carmen")]
-fn known_issue_family_name_before_unknown_given_names_is_no_company() {
-    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
 }

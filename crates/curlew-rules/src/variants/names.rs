@@ -131,6 +131,18 @@ pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
     reduced.derive_key()
 }
 
+/// Returns [`ScreeningKey::for_single_name`] if `name` without its legal forms could be one family name.
+pub(super) fn derive_single_name_key(name: &str) -> Option<ScreeningKey> {
+    let words = ReducedName::new(name).words;
+    (words.is_distinctive() && is_single_name(&words))
+        .then(|| ScreeningKey::for_single_name(words.as_bytes()))
+}
+
+/// Whether `words` are one word with any particles, as `de Doe` is.
+pub(super) fn is_single_name(words: &Words) -> bool {
+    words.iter().filter(|word| !is_particle(word)).count() <= 1
+}
+
 /// Whether `text` has a legal form or a word such as `Bank` or `Trading`.
 pub fn has_business_term(text: &str) -> bool {
     let words = Words::new(text);
@@ -173,6 +185,9 @@ pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<Scr
         if spelling.contains([',', '.', '"', '«', '“']) {
             let unpunctuated = spelling.replace([',', '.', '"', '«', '»', '“', '”'], "");
             keys.extend(truncate_name(&unpunctuated).map(ScreeningKey::from_name));
+        }
+        if kind != EntryKind::Person {
+            keys.extend(derive_single_name_key(spelling));
         }
         if matches!(kind, EntryKind::Organization | EntryKind::Unknown) {
             add_organization(spelling, keys);
@@ -287,7 +302,7 @@ fn may_be_person(name: &str) -> bool {
         })
 }
 
-pub(super) fn is_particle(normalized_word: &[u8]) -> bool {
+fn is_particle(normalized_word: &[u8]) -> bool {
     PARTICLES.split(' ').any(|particle| particle.as_bytes() == normalized_word)
 }
 

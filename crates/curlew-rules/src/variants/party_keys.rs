@@ -1,7 +1,6 @@
 //! The keys of one value of a payment. They do not depend on its field.
 
 use std::borrow::Cow;
-use std::iter::repeat;
 
 use smallvec::SmallVec;
 use unicode_normalization::UnicodeNormalization;
@@ -12,8 +11,8 @@ use super::identifiers::{
     derive_bank_key, extract_code, extract_labeled_code, find_all_bics, has_iban_syntax,
     remove_label_word, split_all_ibans,
 };
-use super::names::{derive_reduced_key, has_business_term};
-use super::remarks::{insert_separators, iter_numbers, list_leading_names, list_trailing_names};
+use super::names::{derive_reduced_key, derive_single_name_key, has_business_term};
+use super::remarks::{Start, insert_separators, iter_numbers, list_starts, list_trailing_names};
 use crate::normalization::NormalizedText;
 use crate::{PartyKind, ScreeningKey, is_screened};
 
@@ -72,10 +71,17 @@ impl ValueKeys {
 }
 
 fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
-    let leading_names = list_leading_names(text).into_iter().zip(repeat(Rank::Probable));
-    for (name, rank) in
-        leading_names.chain(list_trailing_names(text).into_iter().zip(repeat(Rank::Possible)))
-    {
+    let mut names = Vec::new();
+    for (name, start) in list_starts(text) {
+        match start {
+            Start::Name => names.push((name, Rank::Probable)),
+            Start::SingleName => {
+                candidates.extend(derive_single_name_key(name).map(|key| (Rank::Possible, key)));
+            }
+        }
+    }
+    names.extend(list_trailing_names(text).into_iter().map(|name| (name, Rank::Possible)));
+    for (name, rank) in names {
         // A list has the reduced key of nearly every name, so a re-audit needs only that one.
         candidates.extend(derive_reduced_key(name).map(|key| (rank, key)));
         let exact_keys = ScreeningKey::derive_for_listed_name(name).into_iter();

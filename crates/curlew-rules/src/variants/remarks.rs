@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::given_names::{is_initial, parse_given_names};
-use super::names::{has_business_term, is_distinctive_name, is_legal_form, is_particle};
+use super::names::{has_business_term, is_distinctive_name, is_legal_form, is_single_name};
 use super::party_keys::unify_characters;
 use super::words::Words;
 
@@ -87,8 +87,23 @@ pub(super) fn insert_separators(text: &str) -> Option<String> {
     Some(words.join(" "))
 }
 
-/// Returns each start of `text` that may be a whole name, as in `Example Ltd, London`.
+/// What the start of a value may be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Start {
+    /// The whole name of any party, as in `Example Ltd, London`.
+    Name,
+    /// A family name, or the whole name of a party that is no person: `Bosch, Juan` has the syntax of
+    /// `Exampleflot, Ivan`, and `Doe, Roe and Poe` that of `Exampleflot, Oil and Gas`.
+    SingleName,
+}
+
+/// Returns each [`Start::Name`] of `text`.
 pub fn list_leading_names(text: &str) -> Vec<&str> {
+    list_starts(text).into_iter().filter(|it| it.1 == Start::Name).map(|it| it.0).collect()
+}
+
+/// Returns each start of `text` that may be a whole name.
+pub(super) fn list_starts(text: &str) -> Vec<(&str, Start)> {
     let separators = find_separators(text);
     let names = separators.iter().enumerate().filter_map(|(index, &(start, end, separator))| {
         let name = text[..start].trim();
@@ -101,18 +116,20 @@ pub fn list_leading_names(text: &str) -> Vec<&str> {
                 && !text.contains(' ')
                 && text.contains(char::is_numeric)
         };
-        let is_name = match separator {
-            _ if next_part.is_empty() || !name.contains(char::is_alphabetic) => false,
-            Separator::Inner => has_words && has_business_term(name),
-            _ if !has_words && (is_code() || !is_distinctive_name(name)) => false,
-            Separator::Comma if !has_words && is_pair_of_partners(next_part) => false,
-            // One word before given names is a family name, as in `de Doe, Jane`.
+        let is_single = || is_single_name(&Words::new(name));
+        let start = match separator {
+            _ if next_part.is_empty() || !name.contains(char::is_alphabetic) => None,
+            Separator::Inner => (has_words && has_business_term(name)).then_some(Start::Name),
+            _ if !has_words && (is_code() || !is_distinctive_name(name)) => None,
             Separator::Comma if is_given_names(next_part) => {
-                Words::new(name).filter(|_, word| !is_particle(word)).word_count() > 1 && has_words
+                Some(if is_single() { Start::SingleName } else { Start::Name })
             }
-            _ => !is_legal_form(next_part),
+            Separator::Comma if !has_words && is_pair_of_partners(next_part) && is_single() => {
+                Some(Start::SingleName)
+            }
+            _ => (!is_legal_form(next_part)).then_some(Start::Name),
         };
-        is_name.then_some(name)
+        Some((name, start?))
     });
     names.collect()
 }

@@ -65,9 +65,9 @@ fn verdicts_equal_the_plaintext_evaluation_across_a_policy_change() {
     cluster.write_file("3.txt", "XBLKGB2L\nXBLKFRPP\n");
     cluster.run_command("policy set --sanctions 3.txt --allow-removal 1").expect_success();
     let summary = cluster.run_command("policy show").expect_json();
-    // A listed BIC has a second key for its IBANs. One without digits has 3 more: for names of 11
-    // letters that start with it, for itself as a name with a legal form, and for itself within other text.
-    assert_eq!([&summary["version"], &summary["sanctions_key_count"]], [3, 7]);
+    // A listed BIC has a second key for its IBANs. One without digits has 4 more: for names of 11
+    // letters that start with it, for itself as a name with a legal form or before a given name, and for itself within other text.
+    assert_eq!([&summary["version"], &summary["sanctions_key_count"]], [3, 8]);
     cluster.write_file(
         "3.csv",
         cluster.run_command("policy show --limits --output csv").expect_success(),
