@@ -8,7 +8,7 @@ mod list_cells;
 use std::io::Read;
 
 pub use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
-pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
+pub use csv_reader::{ADDRESS_WORDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::{PaymentRecord, is_uetr_id};
 pub use list_cells::format_list_cell;

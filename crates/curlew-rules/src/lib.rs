@@ -63,5 +63,6 @@ pub use variants::{
     derive_party_keys, expand_exemption, expand_listed_identifier, expand_listed_name,
     has_business_term, has_valid_check_digits, is_common_word, is_distinctive_name,
     is_identifier_label, is_incomplete_name, is_initial, is_institution, is_patronymic,
-    is_rounded_number, list_address_identifiers, list_leading_names, parse_given_names,
+    is_rounded_number, list_address_identifiers, list_address_words, list_leading_names,
+    parse_given_names,
 };

@@ -8,7 +8,7 @@ use curlew_crypto::{Digest, Hasher};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::record::check_length;
-use crate::variants::ValueKeys;
+use crate::variants::{Rank, ValueKeys, derive_address_word_keys};
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
     PaymentFault, PaymentRecord, ScreeningKey, is_rounded_number,
@@ -219,6 +219,14 @@ impl PaymentRecord {
                 ordered_count = keys.len();
             }
         }
+        let mut word_keys = Vec::new();
+        for word in &self.address_words {
+            check_length("address_words", word, MAX_PARTY_LENGTH)?;
+            word_keys.extend(derive_address_word_keys(word));
+        }
+        for &key in &word_keys {
+            candidates.entry(key).or_insert(Rank::Remote);
+        }
         keys[ordered_count..].sort_unstable();
         let base_count = keys.len();
         let former_keys = (former.keys != keys).then(|| former.keys.to_vec());
@@ -235,7 +243,7 @@ impl PaymentRecord {
             has_base_overflow,
             variant_count: former.variant_count,
             is_earlier_encoding: false,
-            party_digest: Some(hash_parties(&values)),
+            party_digest: Some(hash_parties(&values, word_keys)),
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
         })
@@ -281,11 +289,12 @@ impl PaymentRecord {
 
 /// Hashes the set of normalized values of each screened field; a placeholder is no value. Content
 /// tags on the ledger depend on the result, so it must be equal in all later releases.
-fn hash_parties(values: &[Value]) -> Digest {
+fn hash_parties(values: &[Value], address_word_keys: Vec<ScreeningKey>) -> Digest {
     let values = values.iter().filter(|(_, text, _)| !is_placeholder(text));
     let mut keys = Vec::from_iter(values.flat_map(|(field, _, party)| {
         party.keys[..party.exact_count].iter().map(|&key| (*field, key))
     }));
+    keys.extend(address_word_keys.into_iter().map(|key| ("address_words", key)));
     keys.sort_unstable();
     keys.dedup();
     let mut hasher = Hasher::new("payment/parties");

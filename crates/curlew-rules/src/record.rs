@@ -62,6 +62,10 @@ pub struct PaymentRecord {
     /// Address lines that may hold a name. They are screened as names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_lines: Vec<String>,
+    /// Words of other address lines. They are screened only for a BIC or another identifier, and do not
+    /// count toward the size class.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub address_words: Vec<String>,
     /// The references of the ISO 20022 transaction that the payment was read from. They are not
     /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
     #[serde(default, skip_serializing_if = "String::is_empty")]

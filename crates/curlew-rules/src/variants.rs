@@ -20,9 +20,9 @@ pub use given_names::{is_initial, is_institution, is_patronymic, parse_given_nam
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
-pub(crate) use party_keys::ValueKeys;
 pub use party_keys::derive_party_keys;
-use party_keys::{Rank, derive_institution_keys, unify_characters};
+pub(crate) use party_keys::{Rank, ValueKeys};
+use party_keys::{derive_institution_keys, unify_characters};
 pub use remarks::list_leading_names;
 
 use crate::normalization::NormalizedText;
@@ -148,6 +148,21 @@ pub fn list_address_identifiers(line: &str) -> Vec<String> {
         has_syntax && !is_capitalized && !is_common_word(code.as_bytes())
     };
     words().filter(may_hold_bic).map(str::to_owned).collect()
+}
+
+/// Returns the words of the address `line` that may hold an identifier by chance, in upper case.
+pub fn list_address_words(line: &str) -> Vec<String> {
+    let text = unify_characters(line);
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !derive_address_word_keys(word).is_empty()).map(str::to_uppercase).collect()
+}
+
+/// Returns the keys of the identifiers that may be in `word`. Unlike its exact key, they match no name.
+pub(crate) fn derive_address_word_keys(word: &str) -> Vec<ScreeningKey> {
+    // Other text makes a whole identifier an embedded one.
+    let Embedded { keys, candidates, .. } =
+        Embedded::find(&format!("{} A", unify_characters(word)));
+    keys.into_iter().chain(candidates.into_iter().map(|it| it.1)).collect()
 }
 
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.

@@ -40,6 +40,9 @@ pub const PAYMENT_COLUMNS: [&str; 15] = [
 /// The further column of a file that was converted from ISO 20022 messages.
 pub const REFERENCES_COLUMN: &str = "message_references";
 
+/// The further column of such a file for [`PaymentRecord::address_words`].
+pub const ADDRESS_WORDS_COLUMN: &str = "address_words";
+
 /// The columns that hold one value each. The first [`REQUIRED_COLUMN_COUNT`] are required.
 const COLUMNS: [&str; 12] = *PAYMENT_COLUMNS.first_chunk().unwrap();
 const REQUIRED_COLUMN_COUNT: usize = 8;
@@ -85,6 +88,7 @@ pub(super) struct CsvPayments<'a> {
 struct RowConverter {
     indices: [usize; COLUMNS.len()],
     references_index: usize,
+    address_words_index: usize,
     former_fields_index: usize,
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
@@ -132,6 +136,7 @@ impl RowConverter {
         let mut converter = Self {
             indices: header.get_indices(COLUMNS)?,
             references_index: header.get_indices([REFERENCES_COLUMN])?[0],
+            address_words_index: header.get_indices([ADDRESS_WORDS_COLUMN])?[0],
             former_fields_index: header.get_indices([FORMER_FIELDS_COLUMN])?[0],
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
@@ -146,7 +151,12 @@ impl RowConverter {
             let normalized_title: String = normalize_title(title).collect();
             if title.is_empty()
                 || converter.indices.contains(&index)
-                || [converter.references_index, converter.former_fields_index].contains(&index)
+                || [
+                    converter.references_index,
+                    converter.address_words_index,
+                    converter.former_fields_index,
+                ]
+                .contains(&index)
             {
                 continue;
             } else if normalized_title.starts_with("otheridentifier") {
@@ -196,6 +206,7 @@ impl RowConverter {
             other_identifiers,
             other_names,
             address_lines,
+            address_words: split_lists(row, &[self.address_words_index], split_values),
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
             allow_larger_size_class: false,

@@ -169,6 +169,11 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
         ("XEVLFRPP", "XEVLFRPPKST Paris"),
         ("SHRKGB2L", "REFSHRKGB2L7"),
         ("SHRKGB22", "via SHRKGB22"),
+        ("XEVLFRPP", "Xevlfrpp Lane"),
+        ("XEVLFRPP", "via Xevlfrppkst"),
+        ("XEVLFRPP", "Quay 1, REFXEVLFRPPEUR"),
+        ("SHRKGB2L", "via Shrkgb2l"),
+        ("BIC: CAMPBELL", "12 CAMPBELL STREET"),
     ];
     for (identifier, line) in lines.chain(bic_lines.map(|(bic, line)| (bic, line.into()))) {
         let (list, keys) = (read_list(identifier).unwrap(), read_message(&line));
@@ -177,6 +182,9 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
             "{line}"
         );
     }
+    // A payment that is sent again with such a word must not get the first one's verdict.
+    let [first, second] = ["Quay 1", "Xevlfrpp Lane"].map(|it| read_message(it).party_digest());
+    assert_ne!(first, second);
     for line in [
         "12 CAMPBELL STREET, INTERNATIONAL PARK",
         "HIGH ST 12",
@@ -184,7 +192,10 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
         "H.No. 53, Dalal Street",
         "Xevlfrpp Lane",
     ] {
-        assert!(read_message(line) == read_message("Quay 1"), "{line}");
+        let keys = read_message(line);
+        assert!(*keys == *read_message("Quay 1"), "{line}");
+        let names = read_list("Campbell\nCAMPBELL\nXevlfrpp Inc\nInternational Park").unwrap();
+        assert!(!keys.candidates().iter().any(|key| names.keys().contains(key)), "{line}");
     }
 }
 

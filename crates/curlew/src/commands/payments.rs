@@ -1,14 +1,15 @@
 //! `curlew submit` and `curlew validate`.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
 use curlew_formats::{
-    FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, format_former_fields, is_balance_file,
+    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN,
+    format_former_fields, is_balance_file,
 };
 use curlew_rules::{PaymentRecord, format_amount};
 
@@ -164,21 +165,27 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
         return print_balances(&file, days, format);
     }
     ensure!(days.is_none(), "--date applies to balances, and {} has none", file.path().display());
-    let has_references = AtomicBool::new(false);
+    let [has_references, has_address_words] = [false; 2].map(AtomicBool::new);
     let summary = file.check_rows(|record, _| {
         if !record.message_references.is_empty() {
             has_references.store(true, Ordering::Relaxed);
+        }
+        if !record.address_words.is_empty() {
+            has_address_words.store(true, Ordering::Relaxed);
         }
         Ok(())
     });
     let summary = summary.await?;
     report_duplicates(&file, &summary);
     // JSON is a body for the API, which has no former fields.
-    let column_count = match summary.needs_former_fields && format != Format::Json {
-        true => CONVERTED_COLUMNS.len(),
-        false => PAYMENT_COLUMNS.len() + usize::from(has_references.into_inner()),
-    };
-    let mut writer = RowWriter::open_stdout(format, &CONVERTED_COLUMNS[..column_count])?;
+    let has_former_fields = summary.needs_former_fields && format != Format::Json;
+    let selection = [
+        has_references.into_inner() || has_former_fields,
+        has_address_words.into_inner(),
+        has_former_fields,
+    ];
+    let columns = PAYMENT_COLUMNS.into_iter().chain(select_items(CONVERSION_COLUMNS, selection));
+    let mut writer = RowWriter::open_stdout(format, Vec::from_iter(columns).leak())?;
     let mut chunks = file.read_chunks_with_origins()?;
     while let Some(rows) = chunks.recv().await.transpose()? {
         file.ensure_unchanged()?;
@@ -194,43 +201,52 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
                 settlement_date: fields.settlement_date.to_string(),
                 ..record
             };
-            write_payment_row(&mut writer, &record, &former_fields, column_count)?;
+            write_payment_row(&mut writer, &record, &former_fields, selection)?;
         }
     }
     Ok(writer.finish()?)
 }
 
-static CONVERTED_COLUMNS: LazyLock<Vec<&str>> =
-    LazyLock::new(|| [&PAYMENT_COLUMNS[..], &[REFERENCES_COLUMN, FORMER_FIELDS_COLUMN]].concat());
+/// The columns that a converted file has only if a payment needs them.
+const CONVERSION_COLUMNS: [&str; 3] =
+    [REFERENCES_COLUMN, ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN];
 
-/// Writes the first `column_count` of the [`CONVERTED_COLUMNS`] of `record`.
+fn select_items<T>(items: [T; 3], selection: [bool; 3]) -> impl Iterator<Item = T> {
+    items.into_iter().zip(selection).filter_map(|(item, is_selected)| is_selected.then_some(item))
+}
+
+/// Writes the [`PAYMENT_COLUMNS`] of `record`, and those of the [`CONVERSION_COLUMNS`] in `selection`.
 pub fn write_payment_row(
     writer: &mut RowWriter,
     record: &PaymentRecord,
     former_fields: &str,
-    column_count: usize,
+    selection: [bool; 3],
 ) -> std::io::Result<()> {
-    writer.write_row(
-        &[
-            record.payment_id.as_str().into(),
-            record.member.as_str().into(),
-            record.counterparty.as_str().into(),
-            record.debtor.as_str().into(),
-            record.creditor.as_str().into(),
-            record.amount.as_str().into(),
-            record.currency.as_str().into(),
-            record.settlement_date.as_str().into(),
-            record.debtor_name.as_deref().into(),
-            record.creditor_name.as_deref().into(),
-            record.debtor_agent.as_deref().into(),
-            record.creditor_agent.as_deref().into(),
-            Cell::List(&record.other_identifiers),
-            Cell::List(&record.other_names),
-            Cell::List(&record.address_lines),
-            record.message_references.as_str().into(),
-            former_fields.into(),
-        ][..column_count],
-    )
+    let cells = [
+        record.payment_id.as_str().into(),
+        record.member.as_str().into(),
+        record.counterparty.as_str().into(),
+        record.debtor.as_str().into(),
+        record.creditor.as_str().into(),
+        record.amount.as_str().into(),
+        record.currency.as_str().into(),
+        record.settlement_date.as_str().into(),
+        record.debtor_name.as_deref().into(),
+        record.creditor_name.as_deref().into(),
+        record.debtor_agent.as_deref().into(),
+        record.creditor_agent.as_deref().into(),
+        Cell::List(&record.other_identifiers),
+        Cell::List(&record.other_names),
+        Cell::List(&record.address_lines),
+    ];
+    let conversion_cells = [
+        record.message_references.as_str().into(),
+        Cell::List(&record.address_words),
+        former_fields.into(),
+    ];
+    writer.write_row(&Vec::from_iter(
+        cells.into_iter().chain(select_items(conversion_cells, selection)),
+    ))
 }
 
 fn report_duplicates(file: &PaymentFile, summary: &FileSummary) {

@@ -65,7 +65,7 @@ struct Candidate {
     is_message_record: bool,
     /// Whether it is that of release 0.3.0 with the same id, which lacks some address lines.
     lacks_address_lines: bool,
-    /// Whether the payment has an address line that `former_record` does not.
+    /// Whether the payment has an address line or word that `former_record` does not.
     has_further_line: bool,
     /// The index of `former_record` among those of the payment.
     index: usize,
@@ -170,10 +170,8 @@ fn list_candidates(((_, record), origin): LocatedPayment) -> impl Iterator<Item 
         lacks_address_lines: former_record.payment_id == record.payment_id
             && !record.message_references.is_empty()
             && former_record.message_references == record.message_references,
-        has_further_line: record
-            .address_lines
-            .iter()
-            .any(|it| !former_record.address_lines.contains(it)),
+        has_further_line: record.address_words != former_record.address_words
+            || record.address_lines.iter().any(|it| !former_record.address_lines.contains(it)),
         index,
         has_equivalent_id: former_record.member == record.member
             && former_record.payment_id == message_id.replace("%2F", "/"),

@@ -116,3 +116,19 @@ fn json_of_a_message_is_valid_input_of_the_api() {
     let records: Vec<curlew_rules::PaymentRecord> = serde_json::from_str(&text).unwrap();
     assert_eq!(records[0].other_names, ["Stint; Ruff"]);
 }
+
+#[test]
+fn conversion_keeps_the_words_of_an_address_that_may_be_a_bic() {
+    let workspace = crate::harness::Workspace::create();
+    let party = "<UltmtDbtr><Nm>Stint</Nm><PstlAdr><AdrLine>Xevlfrpp Lane</AdrLine></PstlAdr></UltmtDbtr><Dbtr>";
+    workspace
+        .write_file("p.xml", format_pacs008("M-1", 1, 5, "2027-01-08").replace("<Dbtr>", party));
+    let csv = workspace.run_offline("validate p.xml --output csv").expect_success();
+    workspace.write_file("p.csv", csv);
+    for name in ["p.xml", "p.csv"] {
+        let text =
+            workspace.run_offline(&format!("validate {name} --output json")).expect_success();
+        let records: Vec<curlew_rules::PaymentRecord> = serde_json::from_str(&text).unwrap();
+        assert_eq!(records[0].address_words, ["XEVLFRPP"], "{name}");
+    }
+}

@@ -1,11 +1,11 @@
 //! Finds the parties and agents of a transaction.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::LazyLock;
 
 use curlew_rules::{
     GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
-    list_address_identifiers,
+    list_address_identifiers, list_address_words,
 };
 use regex::Regex;
 
@@ -56,20 +56,28 @@ pub(super) fn collect_parties(
     }
 }
 
-/// Returns `record` with the further parts of address lines that have an identifier, if there are any.
+/// Returns `record` with the further parts of address lines that may have an identifier, if there are any.
 pub(super) fn add_identifier_lines(
     roots: [&Element; 2],
     record: &PaymentRecord,
 ) -> Option<PaymentRecord> {
-    let mut lines = collect_address_lines(roots, |party| {
+    let mut other_lines = collect_address_lines(roots, |party| {
         let address = party.find("PstlAdr").or(party.find("Adr"));
-        let lines = address.map(read_address_lines).unwrap_or_default().into_iter();
-        let lines = lines.filter(|line| !record.address_lines.iter().any(|it| it == line));
-        lines.flat_map(list_address_identifiers).collect()
+        address.map(read_address_lines).unwrap_or_default().into_iter().map(str::to_owned).collect()
     });
-    lines.retain(|line| !record.address_lines.contains(line));
-    (!lines.is_empty()).then(|| PaymentRecord {
+    other_lines.retain(|line| !record.address_lines.contains(line));
+    let (mut lines, mut words) = (Vec::new(), BTreeSet::new());
+    for line in &other_lines {
+        let parts = list_address_identifiers(line);
+        if !parts.contains(line) {
+            let is_screened = |word: &String| parts.iter().any(|it| it.eq_ignore_ascii_case(word));
+            words.extend(list_address_words(line).into_iter().filter(|word| !is_screened(word)));
+        }
+        lines.extend(parts.into_iter().filter(|part| !record.address_lines.contains(part)));
+    }
+    (!lines.is_empty() || !words.is_empty()).then(|| PaymentRecord {
         address_lines: [record.address_lines.clone(), lines].concat(),
+        address_words: words.into_iter().collect(),
         ..record.clone()
     })
 }
