@@ -27,3 +27,8 @@ After the change that member sees class 12 for all 40.
   waits for the periodic read barrier, so it sends nothing. The member's own links carry payments of their true length inside TLS.
 
 No timer and no state came or went.
+
+## Replicas
+
+Two processes of one member with different classes showed, for the payments of the smaller one, that they have few keys. Refusing to run beside another class would
+have ruled out a rolling change. Heartbeats now carry the class, and the process that takes a request pads to the largest that it has heard of.

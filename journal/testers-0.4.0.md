@@ -26,7 +26,6 @@ status 207, `as_of` and `--disk-lost`. Those runs had no lying node, write-off, 
 
 - With replicas, a request that races a conflicting one can end `wait=verdict` early with `pending`. It was seen once; only one content was accepted.
 - A new ledger node exited without a log line when its `firm add` failed. The command probably stopped it.
-- Nothing checks that a member's replicas have one `size_class`.
 - Far-future groups that were accepted during a clock step still count toward their sender's limit.
 
 ## A lesson

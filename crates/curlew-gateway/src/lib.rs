@@ -144,6 +144,12 @@ impl Gateway {
         })
     }
 
+    /// Sets the class in this process's configuration. The member's other processes pad to at least that one.
+    pub fn with_size_class(mut self, size_class: curlew_rules::SizeClass) -> Self {
+        self.replicas.size_class = size_class;
+        self
+    }
+
     /// Handles the start or the end of a connection.
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
         match peer {

@@ -109,7 +109,15 @@ impl ReplicaContext<'_> {
         }
     }
 
-    fn start_round(&mut self, now_ms: u64, open: OpenRequest) {
+    fn start_round(&mut self, now_ms: u64, mut open: OpenRequest) {
+        // With several classes in use, the smaller one would show that a payment has few keys.
+        if let Request::SubmitPayments(payments) = &mut open.request
+            && let Some(size_class) = self.replicas.failover.find_largest_size_class()
+        {
+            for payment in payments.iter_mut().map(|it| &mut it.payment) {
+                payment.size_class = payment.size_class.max(size_class);
+            }
+        }
         let participants = match self.select_participants(now_ms, &open) {
             Ok(Some(participants)) => participants,
             Ok(None) => return drop(self.replicas.coordinator.waiting.insert(open.id, open)),

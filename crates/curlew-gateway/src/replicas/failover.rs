@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use curlew_messages::shards::{ReplicaId, SessionTable, Shard, ShardSet};
+use curlew_rules::SizeClass;
 use curlew_timers::Backoff;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub(super) enum Availability {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Heartbeat {
     pub replica_count: usize,
+    pub size_class: SizeClass,
     pub height: u64,
     pub availability: Availability,
     pub has_ledger_quorum: bool,
@@ -159,6 +161,11 @@ impl Failover {
     /// The latest heartbeats of the other replicas that have not failed.
     pub(super) fn list_heartbeats(&self) -> impl Iterator<Item = Heartbeat> {
         self.config.list_peers().filter_map(|peer| self.get_heartbeat(peer))
+    }
+
+    /// The largest size class in the latest heartbeats, also of the replicas that have failed.
+    pub(super) fn find_largest_size_class(&self) -> Option<SizeClass> {
+        self.peers.values().filter_map(|peer| Some(peer.heartbeat?.size_class)).max()
     }
 
     pub(super) fn is_reachable(&self, replica: ReplicaId) -> bool {

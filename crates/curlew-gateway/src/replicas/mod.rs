@@ -18,6 +18,7 @@ use curlew_follower::recency::ReadBarrier;
 use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
+use curlew_rules::SizeClass;
 
 use self::advices::{Grants, RoundOutcome};
 use self::coordinator::Coordinator;
@@ -48,6 +49,8 @@ const GROUP_ISOLATION_REASON: &str =
 
 pub(crate) struct Replicas {
     config: ReplicaConfig,
+    /// The class in this process's configuration.
+    pub(crate) size_class: SizeClass,
     is_draining: bool,
     /// Why this process cannot have requests executed, as of the last tick.
     connectivity: Result<(), &'static str>,
@@ -72,6 +75,7 @@ impl Replicas {
         record_fetcher.source_index = node_index;
         Self {
             config,
+            size_class: SizeClass::Two,
             is_draining: false,
             connectivity: Ok(()),
             failover: Failover::new(config),
@@ -281,6 +285,7 @@ impl ReplicaContext<'_> {
             let is_recipient_failed = !self.replicas.failover.is_reachable(peer);
             let heartbeat = Heartbeat {
                 replica_count: config.count,
+                size_class: self.replicas.size_class,
                 height,
                 availability,
                 has_ledger_quorum: self.replicas.has_ledger_quorum(self.ledger),

@@ -136,7 +136,8 @@ async fn serve_gateway(
     let network = identity.network.clone();
     let replicas = config.to_replica_config()?;
     let gateway =
-        Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?;
+        Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?
+            .with_size_class(config.size_class);
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();

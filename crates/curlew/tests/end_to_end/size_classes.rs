@@ -60,3 +60,28 @@ fn every_payment_has_its_members_class_and_survives_a_change_of_it() {
     write_payments(&cluster, "m04", "d", &[7]);
     cluster.run_command("submit d.csv").expect_error(&["at most the member's 6"]);
 }
+
+#[test]
+fn replicas_with_different_classes_pad_to_the_largest() {
+    let cluster = TestCluster::create();
+    let up_arguments = format!("{} --gateways-per-member 2", TestCluster::format_up_arguments(1));
+    cluster.run_command(&up_arguments).expect_success();
+    cluster.run_command("cluster stop m01-g2").expect_success();
+    let path = cluster.open_cluster().get_node("m01-g2").unwrap().config_file();
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, config.replace("size_class = 12", "size_class = 6")).unwrap();
+    assert_ne!(std::fs::read_to_string(&path).unwrap(), config);
+    cluster.run_command("cluster start m01-g2").expect_success();
+
+    // Only the process with the smaller class gets the requests.
+    let client = std::fs::read_to_string(cluster.get_path("cluster/clients/m01.toml")).unwrap();
+    let lines = Vec::from_iter(client.lines().filter(|line| !line.starts_with("url = ")));
+    let (head, tail) = lines
+        .join("\n")
+        .split_once("replica_urls = [")
+        .map(|(head, tail)| (head.to_owned(), tail.replacen(']', "", 1)))
+        .unwrap();
+    cluster.write_file("cluster/clients/m01.toml", format!("{head}url = {tail}"));
+    write_payments(&cluster, "m01", "a", &[2, 3, 4, 5, 6]);
+    assert_eq!(submit_and_observe(&cluster, "a.csv"), ["Twelve"; 5]);
+}
