@@ -74,3 +74,28 @@ business term made a line a person, so `Global Snipe Equity Fund` matched `Globa
 
 A table of 8 wallet lengths missed Cardano and Stellar. A list now has the key of a wallet's last 20 characters, and a payment a candidate for each
 window of 20, which covers every length.
+
+## What a re-audit's pass covers
+
+A pass is right for every reader only if all readings are stored, and whether they fit depends on the parties. Only the last option was built.
+
+| option | result |
+| --- | --- |
+| The first verdict honours only the stored keys. | It turns a re-audit's miss into a false pass at submission. |
+| All candidates are required. | It refuses 8 keys with 14 candidates, or needs class 24 for everyone. |
+| Only delimited readings are required. | It refuses full payments by their family names, and still misses `REFXEVLFRPP17`. |
+| A public mark or failure where keys were dropped | It shows a bit about the parties. |
+| A mark at the sender's gateway | Firms and verifiers of certificates do not see it, and it is lost with the index. |
+| A second array of keys, stored and not proved | The only complete one. It changes the record, its authenticators and resharing, and multiplies the cost of a re-audit. |
+| **`stored_keys_only` on every pass** | It states the claim and detects nothing more, so K1 stays open. It is a field of its own, since programs filter on the marks. |
+
+## One word before a comma
+
+A table of given names decided whether `Exampleflot, Ivan` names a company, and a wrong guess passed. Giving that word the keys of a name would also have failed
+`Bosch, Juan` for a listed `Bosch, Maria` or an alias `Bosch`. It now has a key of a domain in which only organizations and vessels are listed, so the table
+no longer decides whether a company is found. The price is that everyone whose family name is a listed company's whole name fails until exempt. That rate was not measured.
+
+## Words of an address
+
+A capitalized or common word of an address line was not screened, because each screened line takes a required key and matches listed names too. Such words
+now go to `address_words`, which gives only candidates for identifiers.

@@ -67,6 +67,9 @@ pub struct ReauditVerdict {
     /// Whether the payment has the screening keys of an earlier release, so that `sanctions` can differ from
     /// the verdict of the same payment submitted today.
     pub earlier_key_encoding: bool,
+    /// Whether this is a pass of `sanctions`, which covers the keys that fitted in the payment's size class.
+    /// The sender can screen every reading of the parties with `curlew screen`.
+    pub stored_keys_only: bool,
 }
 
 /// The verdict of one rule under the highest policy version that a transaction was re-audited under.
@@ -85,6 +88,11 @@ pub struct LatestReaudit {
     #[serde(default)]
     #[schema(required)]
     pub earlier_key_encoding: bool,
+    /// Whether this is a pass of `sanctions`, which covers the keys that fitted in the payment's size class.
+    /// The sender can screen every reading of the parties with `curlew screen`.
+    #[serde(default)]
+    #[schema(required)]
+    pub stored_keys_only: bool,
 }
 
 /// The latest re-audit verdicts of a transaction. A rule without one is absent.

@@ -199,6 +199,7 @@ impl Index {
                         unverified: result.is_unverified,
                         unauthenticated: result.is_unauthenticated,
                         earlier_key_encoding: encoding_start.is_marked(rule, result.position),
+                        stored_keys_only: rule.covers_stored_keys_only(result.passes),
                     });
                 }
             }

@@ -14,6 +14,12 @@ pub enum ReauditRule {
 }
 
 impl ReauditRule {
+    /// Whether a verdict has the field `stored_keys_only`: a record lacks the candidate keys that did not
+    /// fit in its size class. Which records do depends on their parties, so every pass states it.
+    pub fn covers_stored_keys_only(self, passes: bool) -> bool {
+        self == Self::Sanctions && passes
+    }
+
     /// Every rule.
     pub const ALL: [Self; 2] = [Self::CounterpartyLimit, Self::Sanctions];
 

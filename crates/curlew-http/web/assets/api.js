@@ -12,6 +12,7 @@ import { getToken } from "./token.js";
  * @property {boolean} unverified
  * @property {boolean} unauthenticated
  * @property {boolean} earlier_key_encoding
+ * @property {boolean} stored_keys_only
  *
  * @typedef {object} Transaction
  * @property {number} position

@@ -29,6 +29,7 @@ export function createRuleVerdicts({ verdicts, reaudits }, rule) {
   if (reaudit.unverified) facts.push("on shares that were repaired without a check");
   if (reaudit.unauthenticated) facts.push("because the shares do not match their authenticator");
   if (reaudit.earlier_key_encoding) facts.push("on the screening keys of an earlier release");
+  else if (reaudit.stored_keys_only) facts.push("on the stored screening keys");
   return createElement(
     "ul",
     { class: "verdict-list" },

@@ -24,8 +24,8 @@ use crate::output::{Format, RowWriter, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;
 
-/// Only JSON has the last three columns.
-const COLUMNS: [&str; 8] = [
+/// Only JSON has the last four columns.
+const COLUMNS: [&str; 9] = [
     "position",
     "member",
     "rule",
@@ -34,6 +34,7 @@ const COLUMNS: [&str; 8] = [
     "unverified",
     "unauthenticated",
     "earlier_key_encoding",
+    "stored_keys_only",
 ];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -296,7 +297,7 @@ async fn request_reaudit(
 }
 
 fn count_columns(format: Format) -> usize {
-    COLUMNS.len() - if format == Format::Json { 0 } else { 3 }
+    COLUMNS.len() - if format == Format::Json { 0 } else { 4 }
 }
 
 fn open_rows(format: Format) -> std::io::Result<RowWriter> {
@@ -447,6 +448,7 @@ fn write_rows(
             result.is_unverified.into(),
             result.is_unauthenticated.into(),
             encoding_start.is_marked(rule, result.position).into(),
+            rule.covers_stored_keys_only(result.passes).into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
     }

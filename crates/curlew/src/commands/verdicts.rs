@@ -274,6 +274,7 @@ mod tests {
             unverified: false,
             unauthenticated: true,
             earlier_key_encoding: true,
+            stored_keys_only: false,
         });
         let mut output = Vec::new();
         let mut rows = RowWriter::new(&mut output, Format::Json, &COLUMNS).unwrap();

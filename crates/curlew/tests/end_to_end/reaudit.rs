@@ -33,7 +33,7 @@ fn list_expected(payments: &[Value], rule: &str, passes: impl Fn(usize) -> bool)
     let create_row = |(index, payment): (usize, &Value)| {
         let (position, member) = (&payment["position"], &payment["member"]);
         let verdict = if passes(index) { "pass" } else { "fail" };
-        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false, "unauthenticated": false, "earlier_key_encoding": false })
+        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false, "unauthenticated": false, "earlier_key_encoding": false, "stored_keys_only": rule == "sanctions" && passes(index) })
     };
     let mut rows: Vec<_> = payments.iter().enumerate().map(create_row).collect();
     rows.sort_by_key(|row| row["position"].as_u64());

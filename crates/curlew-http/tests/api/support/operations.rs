@@ -264,6 +264,7 @@ impl GatewayBackend for TestBackend {
             unverified: false,
             unauthenticated: false,
             earlier_key_encoding: false,
+            stored_keys_only: false,
         };
         Ok((rule == ReauditRule::Sanctions).then_some(ReauditPage {
             verdicts: vec![verdict],

@@ -45,6 +45,9 @@ pub struct ReauditClaims {
     /// [`KeyEncodingStart::is_marked`]. Only the certificates that earlier releases wrote lack it.
     #[serde(default)]
     pub earlier_key_encoding: Option<bool>,
+    /// [`Rule::covers_stored_keys_only`]. Those certificates lack it too.
+    #[serde(default)]
+    pub stored_keys_only: Option<bool>,
     /// What the signers vouch for.
     #[serde(default)]
     pub scope: ReauditScope,
@@ -199,17 +202,19 @@ impl ReauditCertificate {
     }
 
     /// Checks ledger finality and the auditors' signatures, and that together they prove exactly
-    /// [`Self::claims`]. Returns those, with the mark that an earlier release omitted.
+    /// [`Self::claims`]. Returns those, with the marks that an earlier release omitted.
     pub fn verify(&self, genesis: &Genesis) -> Result<ReauditClaims, CertificateError> {
-        let mut earlier_key_encoding = None;
+        let (mut earlier_key_encoding, mut stored_keys_only) = (None, None);
         let claims = verify_claims(self.version, &self.claims, genesis, |network| {
             let mut proven = self.proof.derive_claims(network, self.claims.position)?;
             earlier_key_encoding = proven.earlier_key_encoding;
             proven.earlier_key_encoding =
                 self.claims.earlier_key_encoding.and(earlier_key_encoding);
+            stored_keys_only = proven.stored_keys_only;
+            proven.stored_keys_only = self.claims.stored_keys_only.and(stored_keys_only);
             Ok(proven)
         })?;
-        Ok(ReauditClaims { earlier_key_encoding, ..claims.clone() })
+        Ok(ReauditClaims { earlier_key_encoding, stored_keys_only, ..claims.clone() })
     }
 }
 
@@ -240,6 +245,7 @@ impl ReauditProof {
             earlier_key_encoding: Some(
                 KeyEncodingStart::from_network(network).is_marked(rule_version.rule, position),
             ),
+            stored_keys_only: Some(rule_version.rule.covers_stored_keys_only(verdict.passes)),
             scope: ReauditScope::ChangesSinceFirstVerdict,
             signers: signers.into_iter().map(|id| network.get_name(NodeId::Auditor(id))).collect(),
         })
