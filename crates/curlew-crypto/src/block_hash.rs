@@ -14,6 +14,12 @@ const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
+// The flags of the BLAKE3 specification, table 3.
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
+
 /// The name of one use of [`BlockHasher`]. It is the first block, and is compressed only once.
 pub struct HashDomain {
     name: &'static str,
@@ -79,6 +85,47 @@ impl BlockHasher {
     }
 }
 
+/// Writes the BLAKE3 hash of each of `inputs` to `hashes`, in parallel vector lanes.
+///
+/// `hash_many` is outside the stable interface of `blake3`, so the manifest pins its version and
+/// tests compare the results with those of the stable one.
+fn hash_in_lanes<const LENGTH: usize>(
+    inputs: &[&[u8; LENGTH]],
+    key: Option<&Digest>,
+    hashes: &mut [[u8; 32]],
+) {
+    const { assert!(LENGTH.is_multiple_of(BLOCK_LENGTH) && LENGTH <= blake3::CHUNK_LEN) };
+    let (state, flags) = match key {
+        Some(key) => (bytemuck::cast::<_, [u32; 8]>(key.0).map(u32::from_le), KEYED_HASH),
+        None => (INITIAL_STATE, 0),
+    };
+    let (counter, output) = (IncrementCounter::No, hashes.as_flattened_mut());
+    let [start, end] = [CHUNK_START, CHUNK_END | ROOT];
+    Platform::detect().hash_many(inputs, &state, 0, counter, flags, start, end, output);
+}
+
+/// Returns the keyed BLAKE3 hash of each `length` bytes of `inputs`. A block takes a third of the time of one of
+/// SHA-256, if there are 8 inputs or more.
+///
+/// # Panics
+/// If `length` is not a multiple of 64 from 64 to 1,024.
+pub fn hash_records(key: &Digest, inputs: &[u8], length: usize) -> Vec<[u8; 32]> {
+    let mut hashes = vec![[0; 32]; inputs.len() / length];
+    macro_rules! match_length {
+        ($($block_count:literal)*) => {
+            match (length / BLOCK_LENGTH, length % BLOCK_LENGTH) {
+                $(($block_count, 0) => {
+                    let records = inputs.as_chunks::<{ $block_count * BLOCK_LENGTH }>().0;
+                    hash_in_lanes(&Vec::from_iter(records), Some(key), &mut hashes);
+                })*
+                _ => panic!("length is {length}, expected a multiple of 64 up to 1024"),
+            }
+        };
+    }
+    match_length!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+    hashes
+}
+
 /// The BLAKE3 hash of each `LENGTH` bytes of several sections. The last stripe of a section is padded with zeros.
 ///
 /// The stripes are hashed in parallel vector lanes. BLAKE3 by itself fills 8 lanes only from 8 KiB onwards,
@@ -89,15 +136,9 @@ pub struct StripeHashes<const LENGTH: usize> {
 }
 
 impl<const LENGTH: usize> StripeHashes<LENGTH> {
-    /// `hash_many` is outside the stable interface of `blake3`, so the manifest pins its version and a
-    /// test compares the result with `blake3::hash`.
+    /// Hashes the stripes of `sections`.
     pub fn new(sections: &[&[u8]]) -> Self {
-        // The flags of the BLAKE3 specification, table 3.
-        const CHUNK_START: u8 = 1;
-        const CHUNK_END: u8 = 2;
-        const ROOT: u8 = 8;
         const MIN_LANE_COUNT: usize = 8;
-        const { assert!(LENGTH.is_multiple_of(BLOCK_LENGTH) && LENGTH <= blake3::CHUNK_LEN) };
         let rests = sections.iter().map(|section| section.as_chunks::<LENGTH>().1);
         let rests = rests.filter(|rest| !rest.is_empty());
         let mut last_stripes = vec![[0; LENGTH]; rests.clone().count()];
@@ -114,16 +155,7 @@ impl<const LENGTH: usize> StripeHashes<LENGTH> {
         }
         inputs.resize(lane_count, const { &[0; LENGTH] });
         let mut hashes = vec![[0; 32]; lane_count];
-        Platform::detect().hash_many(
-            &inputs,
-            &INITIAL_STATE,
-            0,
-            IncrementCounter::No,
-            0,
-            CHUNK_START,
-            CHUNK_END | ROOT,
-            hashes.as_flattened_mut(),
-        );
+        hash_in_lanes(&inputs, None, &mut hashes);
         Self { hashes, absorbed_count: 0 }
     }
 
@@ -159,6 +191,18 @@ mod tests {
             let hasher = DOMAIN.create_hasher().absorb(&bytes);
             let digest = hasher.absorb_parts([&[0x80], &[0; 55], &bit_count]).digest();
             assert_eq!(digest.0, *Sha256::digest(&message), "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn records_have_the_keyed_hashes_of_the_public_blake3_interface() {
+        let key = Digest::compute("test", []);
+        for length in (BLOCK_LENGTH..=blake3::CHUNK_LEN).step_by(BLOCK_LENGTH) {
+            for record_count in [0, 1, 7, 8, 19] {
+                let inputs = create_bytes(length * record_count);
+                let expected = inputs.chunks(length).map(|it| blake3::keyed_hash(&key.0, it));
+                assert!(expected.eq(hash_records(&key, &inputs, length)), "{length} bytes");
+            }
         }
     }
 

@@ -18,7 +18,7 @@ mod signature;
 mod signature_cache;
 pub mod vector;
 
-pub use block_hash::{BlockHasher, HashDomain, StripeHashes};
+pub use block_hash::{BlockHasher, HashDomain, StripeHashes, hash_records};
 #[doc(hidden)]
 pub use byte_array::macro_support;
 pub use extension::Extension;

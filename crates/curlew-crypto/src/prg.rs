@@ -1,5 +1,8 @@
 //! Expansion of a key into uniform words with AES-256 in counter mode.
 
+#[cfg(target_arch = "x86_64")]
+mod vaes;
+
 use aes::Aes256Enc;
 use aes::cipher::{KeyIvInit, StreamCipher};
 
@@ -9,6 +12,14 @@ use crate::{Element, MODULUS, Secret};
 /// Fills `words` with the start of the pseudorandom word sequence of `key`. A shorter expansion is
 /// a prefix of a longer one, so a key serves one purpose only.
 pub fn expand_key(key: &Secret, words: &mut [Element]) {
+    #[cfg(target_arch = "x86_64")]
+    if vaes::try_expand_key(key.expose(), words) {
+        return;
+    }
+    expand_portably(key, words);
+}
+
+fn expand_portably(key: &Secret, words: &mut [Element]) {
     let mut cipher = ctr::Ctr32LE::<Aes256Enc>::new(key.expose().into(), &[0; 16].into());
     sample_words(|bytes| cipher.write_keystream(bytes), words);
 }
@@ -60,6 +71,18 @@ mod tests {
         let block = 0xdc95c078a2408989ad48a21492842087_u128.swap_bytes();
         let expected = [block as u64, (block >> 64) as u64].map(|half| Element(half & MODULUS));
         assert_eq!(words, expected);
+    }
+
+    #[test]
+    fn every_form_has_the_words_of_the_aes_crate() {
+        for word_count in (0..200).chain([5_001]) {
+            let key =
+                Secret::from(crate::Digest::compute("test", usize::to_le_bytes(word_count)).0);
+            let [mut actual, mut expected] = [(); 2].map(|()| vec![Element::ONE; word_count]);
+            expand_key(&key, &mut actual);
+            expand_portably(&key, &mut expected);
+            assert_eq!(actual, expected, "{word_count} words");
+        }
     }
 
     #[test]

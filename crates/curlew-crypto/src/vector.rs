@@ -1,6 +1,25 @@
 //! Operations on field vectors. Each has a portable form and, on x86-64, forms for AVX-512 IFMA and
 //! for AVX2 that are selected at run time.
 
+/// Defines each function with the target `$features`, and a safe method of `$evidence` that calls it.
+#[cfg(target_arch = "x86_64")]
+macro_rules! define_operations {
+    ($evidence:ident, $features:literal;
+        $(fn $name:ident $(<$generic:ident>)? ($($parameter:ident: $type:ty),*) $(-> $output:ty)?
+        $body:block)*) => {$(
+        impl $evidence {
+            #[inline]
+            pub fn $name $(<$generic>)? (self, $($parameter: $type),*) $(-> $output)? {
+                #[target_feature(enable = $features)]
+                fn run $(<$generic>)? ($($parameter: $type),*) $(-> $output)? $body
+
+                // SAFETY: only `detect` creates the evidence, after it has found these features.
+                unsafe { run($($parameter),*) }
+            }
+        }
+    )*};
+}
+
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -8,20 +27,16 @@ mod ifma;
 mod portable;
 
 use crate::field::MODULUS_BITS;
-use crate::{Element, Extension};
+use crate::{Element, Extension, MODULUS};
 
-/// Calls the best form of `$function` that the processor supports. Unless the caller names another, the
-/// form for AVX2 is the portable one.
+/// Calls the best form of `$function` that the processor supports.
 macro_rules! dispatch {
-    ($function:ident($($argument:expr),*)) => {
-        dispatch!($function($($argument),*), |avx2| avx2.run(#[inline(always)] move || portable::$function($($argument),*)))
-    };
-    ($function:ident($($argument:expr),*), |$avx2:ident| $avx2_call:expr) => {{
+    ($function:ident($($argument:expr),*)) => {{
         #[cfg(target_arch = "x86_64")]
         if let Some(ifma) = ifma::Ifma::detect() {
             return ifma.$function($($argument),*);
-        } else if let Some($avx2) = avx2::Avx2::detect() {
-            return $avx2_call;
+        } else if let Some(avx2) = avx2::Avx2::detect() {
+            return avx2.$function($($argument),*);
         }
         portable::$function($($argument),*)
     }};
@@ -88,6 +103,40 @@ pub fn subtract(values: &mut [Extension], terms: &[Extension]) {
     );
 }
 
+/// Divides each of `polynomials`, lowest degree first, by X less its entry of `roots`. Adds the quotients to `sum`,
+/// and returns the remainders. The divisions advance together, so that their multiplications overlap.
+///
+/// # Panics
+/// If `sum` is shorter than a quotient.
+pub fn add_quotients(
+    sum: &mut [Element],
+    polynomials: [&[Element]; 4],
+    roots: [Element; 4],
+) -> [Element; 4] {
+    // With 8 times a factor, the high half of a product has its bits from 61 on.
+    let (factors, mut carries) = (roots.map(|root| u128::from(root.0 << 3)), [0u64; 4]);
+    let length = polynomials.iter().map(|it| it.len()).max().unwrap_or(0);
+    run_with_bmi2(
+        #[inline(always)]
+        move || {
+            for degree in (0..length).rev() {
+                for ((carry, factor), polynomial) in
+                    carries.iter_mut().zip(factors).zip(polynomials)
+                {
+                    let product = u128::from(*carry) * factor;
+                    let coefficient = polynomial.get(degree).map_or(0, |it| it.0);
+                    let value = (product >> 64) as u64 + (product as u64 >> 3) + coefficient;
+                    *carry = (value & MODULUS) + (value >> MODULUS_BITS);
+                }
+                if let Some(index) = degree.checked_sub(1) {
+                    sum[index] = Element::new(sum[index].0 + carries.iter().sum::<u64>());
+                }
+            }
+            carries.map(Element::new)
+        },
+    )
+}
+
 /// Asks the processor to load `values` into its cache. It has no other effect.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
@@ -103,13 +152,13 @@ const GROUP_BYTE_COUNT: usize = MODULUS_BITS;
 
 /// Packs `words` into `bytes`, which has their packed length.
 pub(crate) fn pack_words(words: &[Element], bytes: &mut [u8]) {
-    dispatch!(pack_words(words, bytes), |avx2| avx2.pack_words(words, bytes))
+    dispatch!(pack_words(words, bytes))
 }
 
 /// The inverse of [`pack_words`], ignoring the padding. Returns whether all words are below the
 /// modulus.
 pub(crate) fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
-    dispatch!(unpack_words(bytes, words), |avx2| avx2.unpack_words(bytes, words))
+    dispatch!(unpack_words(bytes, words))
 }
 
 /// Runs `operation`, with BMI2's multiplication for the scalar arithmetic that is inlined into it.
@@ -117,7 +166,7 @@ pub(crate) fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
 pub fn run_with_bmi2<T>(operation: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
     if let Some(avx2) = avx2::Avx2::detect() {
-        return avx2.run(operation);
+        return avx2.vectorize(operation);
     }
     operation()
 }
@@ -134,7 +183,6 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
-    use crate::MODULUS;
     use crate::packing::get_packed_length;
 
     fn generate_extension() -> impl Strategy<Value = Extension> {
@@ -165,6 +213,13 @@ mod tests {
         }
         #[cfg(target_arch = "x86_64")]
         if let Some(avx2) = avx2::Avx2::detect() {
+            assert_eq!(avx2.dot(values, weights), portable::dot(values, weights));
+            assert_eq!(avx2.dot_words(&words, weights), sum);
+            let [mut actual, mut sums] = [(); 2].map(|()| values.to_vec());
+            avx2.multiply(&mut actual, weights);
+            assert_eq!(actual, products);
+            avx2.add_scaled(&mut sums, weights, scalar);
+            assert!(pairs().map(|(value, weight)| value + weight * scalar).eq(sums));
             bytes.fill(0xff);
             avx2.pack_words(&words, &mut bytes);
             assert_eq!(bytes, portable_bytes);
@@ -208,8 +263,28 @@ mod tests {
     }
 
     #[test]
+    fn quotients_and_remainders_are_those_of_scalar_divisions() {
+        let mut words = [Element::ZERO; 44];
+        crate::expand_key(&[1; 32].into(), &mut words);
+        for words in [words, [Element(MODULUS - 1); 44]] {
+            let polynomials = [&words[..40], &words[3..4], &[], &words[5..22]];
+            let roots = *words.last_chunk().unwrap();
+            let [mut actual, mut expected] = [(); 2].map(|()| words[..39].to_vec());
+            let remainders = std::array::from_fn(|index| {
+                let coefficients = polynomials[index].iter().enumerate();
+                coefficients.rfold(Element::ZERO, |carry, (degree, &coefficient)| {
+                    expected.get_mut(degree).into_iter().for_each(|it| *it += carry);
+                    carry * roots[index] + coefficient
+                })
+            });
+            assert_eq!(add_quotients(&mut actual, polynomials, roots), remainders);
+            assert_eq!(actual, expected);
+        }
+    }
+
+    #[test]
     fn long_vectors_of_extreme_words_do_not_overflow() {
-        let words = [0, 1, (1 << 52) - 1, MODULUS - 1].map(Element::new);
+        let words = [0, 1, (1 << 52) - 1, MODULUS - (1 << 31), MODULUS - 1].map(Element::new);
         let extremes = words.map(|real| words.map(|imaginary| Extension::new(real, imaginary)));
         for &value in extremes.as_flattened() {
             for &weight in extremes.as_flattened() {

@@ -1,16 +1,21 @@
-//! Packing with AVX2, and the other portable operations compiled for AVX2 and BMI2.
+//! The vector operations with AVX2. Slices have matching lengths.
 //!
-//! AVX2 multiplies only 32-bit operands, so products of words stay scalar. It vectorizes the other
-//! loops, and BMI2 has a multiplication that needs no fixed registers.
+//! A register holds 2 extension elements as they lie in memory. AVX2 multiplies 32-bit operands, so words
+//! are split into limbs of 31 and 30 bits, and a product of words takes 4 instructions.
 
-#![allow(unsafe_code, reason = "a call after run-time feature detection")]
+#![allow(unsafe_code, reason = "masked loads and calls after run-time feature detection")]
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, pod_read_unaligned};
+use bytemuck::{Pod, cast, pod_read_unaligned};
 
 use super::{GROUP_BYTE_COUNT, GROUP_WORD_COUNT, portable};
-use crate::{Element, MODULUS};
+use crate::{Element, Extension, MODULUS};
+
+/// The values of one step of a [`Sum`], which fill 2 registers if they are extension elements.
+const STEP_LENGTH: usize = 4;
+/// The values of one [`Sum`], which then stays far below its capacity.
+const BLOCK_LENGTH: usize = 1 << 12;
 
 /// Evidence that the processor has AVX2 and BMI2.
 #[derive(Clone, Copy)]
@@ -21,30 +26,221 @@ impl Avx2 {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")).then_some(Self(()))
     }
+}
 
-    /// Runs `operation`. What is inlined into it is compiled with both features.
+define_operations! {
+    Avx2, "avx2,bmi2";
+
+    fn dot(values: &[Extension], weights: &[Extension]) -> Extension {
+        let [straight, crossed] = sum_products(values, weights, |values, weights| {
+            let (values, weights) = (load_step(values), load_step(weights));
+            let swapped = [swap_limbs(values[0]), swap_limbs(values[1])];
+            [add_products(values, weights), add_products(swapped, weights)]
+        });
+        Extension::new(straight.real - straight.imaginary, crossed.real + crossed.imaginary)
+    }
+
+    fn dot_words(values: &[Element], weights: &[Extension]) -> Extension {
+        let [sum] = sum_products(values, weights, |values, weights| {
+            let words = load(values);
+            let first = split(_mm256_permute4x64_epi64::<0b01_01_00_00>(words));
+            let second = split(_mm256_permute4x64_epi64::<0b11_11_10_10>(words));
+            [add_products([first, second], load_step(weights))]
+        });
+        sum
+    }
+
+    fn multiply(values: &mut [Extension], factors: &[Extension]) {
+        update(values, factors, |values, factors| multiply_elements(values, factors))
+    }
+
+    fn add_scaled(sums: &mut [Extension], terms: &[Extension], scalar: Extension) {
+        let scalar = cast([scalar; 2]);
+        update(sums, terms, |sums, terms| _mm256_add_epi64(sums, multiply_elements(terms, scalar)))
+    }
+
+    fn pack_words(words: &[Element], bytes: &mut [u8]) {
+        pack_groups(words, bytes)
+    }
+
+    fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
+        unpack_groups(bytes, words)
+    }
+
+    fn vectorize<T>(operation: impl FnOnce() -> T) -> T {
+        operation()
+    }
+}
+
+/// The low and the high limb of the word in each lane.
+type Limbs = [__m256i; 2];
+
+/// In each lane, a value below 3 * 2^62 with the weight 1, and one below 2^63 with the weight 2^31.
+type Product = [__m256i; 2];
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn split(words: __m256i) -> Limbs {
+    [_mm256_and_si256(words, splat((1 << 31) - 1)), _mm256_srli_epi64::<31>(words)]
+}
+
+/// Returns `left[0] * right[0] + left[1] * right[1]`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_products(left: [Limbs; 2], right: [Limbs; 2]) -> Product {
+    let (add, multiply) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
+    // The product of the high limbs has the weight 2^62, which is 2.
+    let compute_product = |[left_low, left_high]: Limbs, [low, high]: Limbs| {
+        let outer = add(multiply(left_low, low), multiply(left_high, add(high, high)));
+        [outer, add(multiply(left_low, high), multiply(left_high, low))]
+    };
+    let (first, second) = (compute_product(left[0], right[0]), compute_product(left[1], right[1]));
+    [add(first[0], second[0]), add(first[1], second[1])]
+}
+
+/// Returns `left * right` for each element, unreduced. A word can be added without an overflow.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn multiply_elements(left: __m256i, right: __m256i) -> __m256i {
+    // The complement of a word's 61 bits is its negative.
+    let signs = cast([MODULUS, 0, MODULUS, 0]);
+    let imaginary = _mm256_xor_si256(_mm256_unpackhi_epi64(right, right), signs);
+    let (left, real) = (split(left), _mm256_unpacklo_epi64(right, right));
+    let [low, high] = add_products([left, swap_limbs(left)], [split(real), split(imaginary)]);
+    _mm256_add_epi64(low, rotate::<31, 30>(high))
+}
+
+/// Returns values that are congruent to `values` times 2^`LEFT`. `LEFT + RIGHT` is 61.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn rotate<const LEFT: i32, const RIGHT: i32>(values: __m256i) -> __m256i {
+    let low_bits = _mm256_and_si256(_mm256_slli_epi64::<LEFT>(values), splat(MODULUS));
+    _mm256_add_epi64(low_bits, _mm256_srli_epi64::<RIGHT>(values))
+}
+
+/// Reduces `values` below 2^64 - 8.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn reduce(values: __m256i) -> __m256i {
+    let estimate =
+        _mm256_add_epi64(_mm256_add_epi64(values, splat(1)), _mm256_srli_epi64::<61>(values));
+    _mm256_and_si256(_mm256_add_epi64(values, _mm256_srli_epi64::<61>(estimate)), splat(MODULUS))
+}
+
+/// A sum of products. For each part of a [`Product`], the sum modulo 2^64 and the sum of the high 32 bits
+/// together give the sum of the low 32 bits.
+#[derive(Clone, Copy)]
+struct Sum {
+    wrapped: [__m256i; 2],
+    high: [__m256i; 2],
+}
+
+impl Sum {
     #[inline]
-    pub fn run<T>(self, operation: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx2,bmi2")]
-        fn run<T>(operation: impl FnOnce() -> T) -> T {
-            operation()
+    #[target_feature(enable = "avx2")]
+    fn add(&mut self, product: Product) {
+        for ((wrapped, high), part) in self.wrapped.iter_mut().zip(&mut self.high).zip(product) {
+            *wrapped = _mm256_add_epi64(*wrapped, part);
+            *high = _mm256_add_epi64(*high, _mm256_srli_epi64::<32>(part));
         }
-
-        // SAFETY: only `detect` creates an `Avx2`, after it has found these features.
-        unsafe { run(operation) }
     }
 
+    /// Returns the sum of the even lanes and that of the odd lanes.
     #[inline]
-    pub fn pack_words(self, words: &[Element], bytes: &mut [u8]) {
-        // SAFETY: as in `run`.
-        unsafe { pack_words(words, bytes) }
+    #[target_feature(enable = "avx2")]
+    fn combine(self) -> Extension {
+        let (Self { wrapped, high }, add) = (self, |a, b| _mm256_add_epi64(a, b));
+        let get_low =
+            |part: usize| _mm256_sub_epi64(wrapped[part], _mm256_slli_epi64::<32>(high[part]));
+        // The weights are 1, 2^63, which is 4, 2^32 and 2^31.
+        let rotated = rotate::<31, 30>(add(add(high[0], high[0]), get_low(1)));
+        let sums = add(add(get_low(0), _mm256_slli_epi64::<2>(high[1])), rotated);
+        cast::<_, [Extension; 2]>(reduce(add(sums, _mm256_permute2x128_si256::<1>(sums, sums))))[0]
     }
+}
 
-    #[inline]
-    pub fn unpack_words(self, bytes: &[u8], words: &mut [Element]) -> bool {
-        // SAFETY: as in `run`.
-        unsafe { unpack_words(bytes, words) }
+/// Returns the `N` sums of what `multiply_step` gives for each step of `values` and `weights`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_products<T, const N: usize>(
+    values: &[T],
+    weights: &[Extension],
+    multiply_step: impl Fn(&[T], &[Extension]) -> [Product; N],
+) -> [Extension; N] {
+    let mut totals = [Extension::ZERO; N];
+    for start in (0..values.len()).step_by(BLOCK_LENGTH) {
+        let end = values.len().min(start + BLOCK_LENGTH);
+        let (value_steps, last_values) = values[start..end].as_chunks::<STEP_LENGTH>();
+        let (weight_steps, last_weights) = weights[start..end].as_chunks::<STEP_LENGTH>();
+        let mut sums = [Sum { wrapped: [splat(0); 2], high: [splat(0); 2] }; N];
+        let mut add_step = |values: &[T], weights: &[Extension]| {
+            for (sum, product) in sums.iter_mut().zip(multiply_step(values, weights)) {
+                sum.add(product);
+            }
+        };
+        for (values, weights) in value_steps.iter().zip(weight_steps) {
+            add_step(values, weights);
+        }
+        if !last_values.is_empty() {
+            add_step(last_values, last_weights);
+        }
+        for (total, sum) in totals.iter_mut().zip(sums) {
+            *total += sum.combine();
+        }
     }
+    totals
+}
+
+/// Replaces each pair of `values` with the reduction of `compute(values, operands)`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn update(
+    values: &mut [Extension],
+    operands: &[Extension],
+    compute: impl Fn(__m256i, __m256i) -> __m256i,
+) {
+    let ((value_pairs, last_values), (operand_pairs, last_operands)) =
+        (values.as_chunks_mut::<2>(), operands.as_chunks::<2>());
+    for (values, operands) in value_pairs.iter_mut().zip(operand_pairs) {
+        *values = cast(reduce(compute(load(values), load(operands))));
+    }
+    if let ([value], &[operand]) = (last_values, last_operands) {
+        *value =
+            cast::<_, [Extension; 2]>(reduce(compute(cast([*value; 2]), cast([operand; 2]))))[0];
+    }
+}
+
+/// Exchanges the two words of each element.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn swap_limbs([low, high]: Limbs) -> Limbs {
+    [_mm256_shuffle_epi32::<0b01_00_11_10>(low), _mm256_shuffle_epi32::<0b01_00_11_10>(high)]
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn splat(value: u64) -> __m256i {
+    _mm256_set1_epi64x(value as i64)
+}
+
+/// Loads up to 4 words from the start of `values`; the other lanes are zero.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn load<T: Pod>(values: &[T]) -> __m256i {
+    let words: &[i64] = bytemuck::cast_slice(values);
+    let mask = _mm256_cmpgt_epi64(splat(words.len() as u64), _mm256_setr_epi64x(0, 1, 2, 3));
+    match words.first_chunk::<4>() {
+        Some(&words) => cast(words),
+        // SAFETY: the mask selects only words of `values`. Others are not read.
+        None => unsafe { _mm256_maskload_epi64(words.as_ptr(), mask) },
+    }
+}
+
+/// Loads up to [`STEP_LENGTH`] `elements`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn load_step(elements: &[Extension]) -> [Limbs; 2] {
+    [split(load(elements)), split(load(&elements[elements.len().min(2)..]))]
 }
 
 #[inline(always)]
@@ -61,7 +257,7 @@ const OWN_SHIFTS: [u64; GROUP_WORD_COUNT] = [0, 3, 6, 9, 12, 15, 18, 21];
 
 /// Two registers span 3 bytes more than a group, so the last group takes the portable form.
 #[target_feature(enable = "avx2,bmi2")]
-fn pack_words(mut words: &[Element], mut bytes: &mut [u8]) {
+fn pack_groups(mut words: &[Element], mut bytes: &mut [u8]) {
     let own_shifts: [__m256i; 2] = cast(OWN_SHIFTS);
     let next_shifts: [__m256i; 2] = cast([61u64, 58, 55, 52, 49, 46, 43, 64]);
     while let Some(group) = words.first_chunk::<{ GROUP_WORD_COUNT + 1 }>() {
@@ -79,7 +275,7 @@ fn pack_words(mut words: &[Element], mut bytes: &mut [u8]) {
 }
 
 #[target_feature(enable = "avx2,bmi2")]
-fn unpack_words(mut bytes: &[u8], mut words: &mut [Element]) -> bool {
+fn unpack_groups(mut bytes: &[u8], mut words: &mut [Element]) -> bool {
     let own_shifts: [__m256i; 2] = cast(OWN_SHIFTS);
     let previous_shifts: [__m256i; 2] = cast([64u64, 61, 58, 55, 52, 49, 46, 43]);
     let (modulus, mut invalid_lanes) = (cast([MODULUS; 4]), _mm256_setzero_si256());

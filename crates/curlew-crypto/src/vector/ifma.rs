@@ -35,24 +35,9 @@ impl Ifma {
     }
 }
 
-/// Defines each function with the target features, and a safe method of [`Ifma`] that calls it.
-macro_rules! define_operations {
-    ($(fn $name:ident $(<$generic:ident>)? ($($parameter:ident: $type:ty),*) $(-> $output:ty)?
-        $body:block)*) => {$(
-        impl Ifma {
-            #[inline]
-            pub fn $name $(<$generic>)? (self, $($parameter: $type),*) $(-> $output)? {
-                #[target_feature(enable = "avx512f,avx512bw,avx512ifma")]
-                fn run $(<$generic>)? ($($parameter: $type),*) $(-> $output)? $body
-
-                // SAFETY: only `detect` creates an `Ifma`, after it has found these features.
-                unsafe { run($($parameter),*) }
-            }
-        }
-    )*};
-}
-
 define_operations! {
+    Ifma, "avx512f,avx512bw,avx512ifma";
+
     fn dot(values: &[Extension], weights: &[Extension]) -> Extension {
         let [straight, crossed] = sum_products(values, weights, |[straight, crossed], values, weights| {
             let (values, weights) = (load(values), load(weights));
