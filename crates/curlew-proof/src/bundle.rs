@@ -11,7 +11,7 @@ use curlew_rules::{MemberId, PublicTerms};
 use crate::answer::ShortHash;
 use crate::challenge::{HINT_LENGTH, RowChallenges};
 use crate::circuit::Circuit;
-use crate::layout::{Layout, is_seeded};
+use crate::layout::{CLAIM_COUNT, Layout, is_seeded};
 use crate::share_tree::get_path_length;
 
 /// The number of transactions in each bundle of a batch but the last.
@@ -38,11 +38,11 @@ pub(crate) fn get_share_length(layout: &Layout, seat: Seat) -> usize {
         + size_of::<ShortHash>() * (COMMITTEE_SIZE - 1)
 }
 
-/// Returns the length of the summary, or of the messages and the claims, that `seat` receives.
+/// Returns the length of the claims' digest, or of the shares of the messages and the claims, that `seat` receives.
 pub(crate) fn get_proof_length(layout: &Layout, seat: Seat) -> usize {
     match is_seeded(seat) {
-        true => size_of::<Digest>() + get_packed_length(2),
-        false => get_packed_length(layout.masks.len()),
+        true => size_of::<Digest>(),
+        false => get_packed_length(layout.messages.len() + 2 * CLAIM_COUNT),
     }
 }
 

@@ -13,7 +13,7 @@ use crate::layout::{RADIX, ROUND_COUNT};
 use crate::point::list_point_weights;
 use crate::policy::PREFETCH_DISTANCE;
 use crate::term::list_word_weights;
-use crate::transcript::Transcript;
+use crate::transcript::start_claim_hash;
 
 /// The length of the bucket table before the last round of the first sumcheck.
 pub(crate) const HINT_LENGTH: usize = 2 * RADIX;
@@ -24,8 +24,10 @@ pub(crate) type Hint = [Extension; HINT_LENGTH];
 /// What follows from a block's beacon, apart from the bucket table.
 pub(crate) struct RowChallenges {
     pub policy: Arc<CompiledPolicy>,
-    /// The start of every transcript of the block.
-    pub hasher: BlockHasher,
+    /// The hash of the beacon and the policy.
+    pub seed: Digest,
+    /// The start of every hash of claims in the block.
+    pub claim_hasher: BlockHasher,
     /// rho, at which bucket polynomials and quotients are evaluated.
     pub point: Extension,
     pub point_powers: Vec<Extension>,
@@ -40,7 +42,7 @@ pub(crate) struct RowChallenges {
     pub flow_weights: [Vec<Extension>; 2],
     /// gamma, the weight of the residues in the lookups.
     pub residue_weight: Extension,
-    /// The powers of chi, which combine a whole share into its consistency value.
+    /// The powers of chi, which combine the retained words of a share into its consistency value.
     pub consistency_weights: Vec<Extension>,
 }
 
@@ -53,6 +55,8 @@ impl RowChallenges {
             compute_powers(Extension::from_digest(&digest), count)
         };
         let largest_layout = policy.get_layout(SizeClass::LARGEST);
+        let retained_word_count =
+            largest_layout.retained.flow.end + largest_layout.authenticators.len();
         let member_count = policy.policy().member_count();
         let largest_degree = policy.policy().largest_bucket_size().max(MAX_SCREENING_KEY_COUNT);
         let point_powers = derive_powers("rho", largest_degree + 2);
@@ -61,7 +65,8 @@ impl RowChallenges {
             .map(|(&weight, index)| weight * Element::new(index))
             .collect();
         Self {
-            hasher: Transcript::start_block(&seed),
+            seed,
+            claim_hasher: start_claim_hash(&seed),
             point: point_powers[1],
             point_powers,
             row_weights: derive_powers("alpha", MAX_ROW_COUNT),
@@ -70,7 +75,7 @@ impl RowChallenges {
             entry_weights,
             indexed_entry_weights,
             residue_weight: derive_powers("gamma", 2)[1],
-            consistency_weights: derive_powers("chi", largest_layout.word_count() / 2),
+            consistency_weights: derive_powers("chi", 1 + retained_word_count / 2),
             policy,
         }
     }
@@ -172,7 +177,8 @@ impl HolderChallenge {
     pub(crate) fn is_hint_valid(&self, hint: &Hint, point: &[Extension; ROUND_COUNT]) -> bool {
         // Two factors of the basis take fewer multiplications than the whole basis.
         let (first, second) = point[..ROUND_COUNT - 1].split_at(3);
-        let [outer, inner] = [first, second].map(|it| list_point_weights(1 << it.len(), it));
+        let [outer, inner] =
+            [first, second].map(|it| list_point_weights(1 << it.len(), it, Extension::ONE));
         let sums = self.projected_values.chunks(inner.len()).map(|values| dot(values, &inner));
         dot(hint, &self.hint_weights) == dot(&Vec::from_iter(sums), &outer)
     }

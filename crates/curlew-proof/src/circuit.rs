@@ -59,6 +59,8 @@ static FIXED_WEIGHTS: LazyLock<FixedWeights> = LazyLock::new(|| {
     }
 });
 
+pub(crate) type OneHotWeights = [Extension; ONE_HOT_LENGTH];
+
 /// Receives the rows of a circuit in order. Each argument is the sum of its terms.
 pub(crate) trait RowSink {
     fn push<const L: usize, const R: usize, const O: usize>(
@@ -67,6 +69,15 @@ pub(crate) trait RowSink {
         right: [Term; R],
         output: [Term; O],
     );
+
+    /// Receives one row for each one-hot vector in `words`. Its left factor, its right factor and its output have
+    /// the 3 `weights`. A sink can override this to work on all those rows at once.
+    fn push_one_hot_rows(&mut self, words: Range<usize>, weights: [&OneHotWeights; 3]) {
+        for start in words.step_by(ONE_HOT_LENGTH) {
+            let [left, right, output] = weights.map(|weights| [Weighted(start, weights)]);
+            self.push(left, right, output);
+        }
+    }
 }
 
 /// The public inputs of the rows.
@@ -123,12 +134,7 @@ impl<'a> Circuit<'a> {
         dot(Extension::from_words(&words[self.layout.retained.flow.clone()]), &self.limits)
     }
 
-    /// The words that can be in a right factor: all but the quotient, the masks and the blinding.
-    pub fn get_right_ranges(&self) -> [Range<usize>; 2] {
-        [0..self.layout.quotient.start, self.layout.quotient.end..self.layout.masks.start]
-    }
-
-    /// Passes the rows to `sink`. They read a vector in which the messages have replaced their masks.
+    /// Passes the rows to `sink`. They read the committed words and the first messages.
     /// A part of a statement has fewer rows than its layout, and the others are zero.
     ///
     /// Row k below the key count is the lookup of key k. It holds once the value of that key's bucket is
@@ -168,7 +174,7 @@ impl<'a> Circuit<'a> {
         for index in 0..key_count {
             let residue = Weighted(layout.separation.start + index, &[residue_weight]);
             sink.push(
-                [Pair(layout.masks.start + 2 * index)],
+                [Pair(layout.messages.start + 2 * index)],
                 [Plus(layout.get_key_start(index) + 1), Constant(-challenges.point)],
                 [Plus(layout.remainders.start + index), residue],
             );
@@ -176,7 +182,7 @@ impl<'a> Circuit<'a> {
         sink.push(
             [
                 Weighted(layout.quotient.start, &powers[..layout.quotient.len()]),
-                Weighted(layout.masks.start, &fixed.negated_elements[..2 * key_count]),
+                Weighted(layout.messages.start, &fixed.negated_elements[..2 * key_count]),
             ],
             [
                 Weighted(layout.separation.start + key_count, &powers[..key_count]),
@@ -236,20 +242,15 @@ impl<'a> Circuit<'a> {
     #[inline(always)]
     fn write_bucket_rows(&self, fixed: &FixedWeights, sink: &mut impl RowSink) {
         let Self { challenges, layout, .. } = self;
-        let [weights, indexed_weights, digit_weights] =
-            [&challenges.entry_weights[1..], &challenges.indexed_entry_weights[1..], &fixed.bucket]
-                .map(|weights| &weights[..ONE_HOT_LENGTH]);
+        // entry[k] * (k - digit) is zero for all k, so only entry[digit] can be non-zero,
+        // and then it is 1 by the definition of the digit.
+        let weights =
+            [&challenges.entry_weights[1..], &fixed.bucket, &challenges.indexed_entry_weights[1..]];
+        sink.push_one_hot_rows(
+            layout.one_hots.clone(),
+            weights.map(|it| it.first_chunk().expect("3 weights")),
+        );
         for key_index in 0..layout.key_count {
-            for digit_index in 0..DIGIT_COUNT {
-                // entry[k] * (k - digit) is zero for all k, so only entry[digit] can be non-zero,
-                // and then it is 1 by the definition of the digit.
-                let start = layout.get_one_hot(key_index, digit_index).start;
-                sink.push(
-                    [Weighted(start, weights)],
-                    [Weighted(start, digit_weights)],
-                    [Weighted(start, indexed_weights)],
-                );
-            }
             let composed_bucket = Weighted(layout.get_one_hot(key_index, 0).start, &fixed.bucket);
             sink.push([], [], [composed_bucket, Minus(layout.get_key_start(key_index))]);
         }

@@ -8,6 +8,7 @@ use curlew_crypto::{
 };
 use curlew_rules::{
     BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, Payment, PaymentError, PublicTerms,
+    ScreeningKey,
 };
 use zeroize::Zeroizing;
 
@@ -19,7 +20,7 @@ use crate::share_tree::{
     ShareSections, ShareTree, compute_commitment, hash_identity, hash_shares,
     hash_with_public_inputs,
 };
-use crate::witness::write_witness;
+use crate::witness::{PaddedKeys, write_witness};
 use crate::{CompiledPolicy, Opening};
 
 /// A vector that is erased when it is dropped.
@@ -92,11 +93,11 @@ pub(crate) fn commit_altered(
     alter_words: impl FnOnce(&Layout, &mut [Element]),
     alter_shares: impl FnOnce(&mut [SeatShare; COMMITTEE_SIZE]),
 ) -> Result<CommittedPayment, CommitError> {
-    let (terms, mut words) = encode_payment(policy, payment)?;
+    let (terms, keys, mut words) = encode_payment(policy, payment)?;
     let layout = policy.get_layout(terms.size_class);
     let policy_digest = policy.policy().digest();
 
-    let randomness = DealerRandomness::new(policy, payment, &terms, seed);
+    let randomness = DealerRandomness::new(policy, payment, &terms, &keys, seed);
     write_authenticators(layout, terms.kind, randomness.get_tag_keys(group_key), &mut words);
     alter_words(layout, &mut words);
 
@@ -169,10 +170,11 @@ impl DealerRandomness {
         policy: &CompiledPolicy,
         payment: &Payment,
         terms: &PublicTerms,
+        padded_keys: &[ScreeningKey],
         seed: &Secret,
     ) -> Self {
         let mut words = Zeroizing::new([Element::ZERO; _]);
-        expand_key(&derive_root_key(policy, payment, terms, seed), &mut words[..]);
+        expand_key(&derive_root_key(policy, payment, terms, padded_keys, seed), &mut words[..]);
         Self(words)
     }
 
@@ -190,16 +192,17 @@ impl DealerRandomness {
     }
 }
 
-/// Returns the terms of `payment` and its vector, whose hidden words are zero.
+/// Returns the terms of `payment`, its padded keys and its vector, whose hidden words are zero.
 pub(crate) fn encode_payment(
     policy: &CompiledPolicy,
     payment: &Payment,
-) -> Result<(PublicTerms, SecretWords), CommitError> {
+) -> Result<(PublicTerms, PaddedKeys, SecretWords), CommitError> {
     let (terms, limit) = check_payment(policy, payment)?;
     let layout = policy.get_layout(terms.size_class);
     let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
-    write_witness(policy, layout, payment, limit, &mut words);
-    Ok((terms, words))
+    let keys = policy.policy().pad_screening_keys(payment, layout.key_count);
+    write_witness(policy, layout, payment, &keys, limit, &mut words);
+    Ok((terms, keys, words))
 }
 
 /// Returns the terms and the limit of `payment`, if it can be encoded.
@@ -225,13 +228,14 @@ fn derive_root_key(
     policy: &CompiledPolicy,
     payment: &Payment,
     terms: &PublicTerms,
+    padded_keys: &[ScreeningKey],
     seed: &Secret,
 ) -> Secret {
     static DOMAIN: HashDomain = HashDomain::new("proof/root-key");
     let mut content = ArrayVec::<u8, { 9 + 10 * MAX_SCREENING_KEY_COUNT }>::new();
     content.push(payment.counterparty.0);
     content.extend(payment.amount.to_le_bytes());
-    for key in policy.policy().pad_screening_keys(payment, terms.size_class.key_count()) {
+    for key in padded_keys {
         content.extend(key.bucket.to_le_bytes());
         content.extend(key.fingerprint.to_le_bytes());
     }
@@ -257,8 +261,16 @@ pub(crate) fn share_vector(
         true => randomness[seat.index()].expand_hidden_section(output),
         false => randomness[seat.index()].expand_hidden_words(output),
     };
+    let add_mask_product = |hidden: &mut [Element]| {
+        let (chosen, random) = hidden.split_at_mut(layout.masks.start - layout.hidden.start);
+        let product = &mut chosen[layout.mask_product.start - layout.hidden.start..];
+        for product in Extension::from_words_mut(product) {
+            *product +=
+                Extension::from_words(&random[..layout.masks.len()]).iter().copied().product();
+        }
+    };
     let hidden = &mut words[layout.hidden.clone()];
-    share_section(layout.get_hidden_section(), hidden, expand, &mut bytes);
+    share_section(layout.get_hidden_section(), hidden, expand, add_mask_product, &mut bytes);
     bytes
 }
 
@@ -274,16 +286,18 @@ pub(crate) fn share_witness(
         expand_key(&witness_keys[seat.index()], output);
     };
     let mut bytes = Seat::ALL.map(|seat| Vec::with_capacity(layout.get_byte_count(seat)));
-    share_section(section, &mut words[..section.word_count], expand, &mut bytes);
+    share_section(section, &mut words[..section.word_count], expand, |_| (), &mut bytes);
     bytes
 }
 
 /// Draws the random `words` of `section` and appends each seat's explicit words to its `bytes`.
-/// `expand` writes the pseudorandom words of one of the first 4 seats.
+/// `expand` writes the pseudorandom words of one of the first 4 seats. `complete` writes the
+/// words that depend on the random ones.
 pub(crate) fn share_section(
     section: Section,
     words: &mut [Element],
     expand: impl Fn(Seat, &mut [Element]),
+    complete: impl FnOnce(&mut [Element]),
     bytes: &mut [Vec<u8>; COMMITTEE_SIZE],
 ) {
     let Section { random_start, word_count } = section;
@@ -295,11 +309,14 @@ pub(crate) fn share_section(
         expand(seat, &mut output[section.get_explicit_word_count(seat)..]);
         output
     });
-    let (chosen, random) = words.split_at_mut(random_start);
+    extrapolate(
+        [3, 2, 1, 0].map(|index| &points[index][random_start..]),
+        &mut words[random_start..],
+    );
+    complete(words);
     let [first, second, third, fourth] = &mut points;
-    extrapolate([chosen, first, second, third], &mut fourth[..random_start]);
+    extrapolate([words, first, second, third], &mut fourth[..random_start]);
     packing::pack(&fourth[..random_start], &mut bytes[THRESHOLD - 1]);
-    extrapolate([3, 2, 1, 0].map(|index| &points[index][random_start..]), random);
     for bytes in &mut bytes[THRESHOLD..] {
         extrapolate(points.each_ref().map(|point| &**point), next);
         packing::pack(next, bytes);

@@ -7,19 +7,18 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
 use curlew_rules::SizeClass;
 
 use crate::answer::{Answer, AnswerCheck};
-use crate::bundle::{CircuitSet, get_message_length};
+use crate::bundle::{CircuitSet, get_message_length, get_proof_length};
 use crate::challenge::Hint;
-use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
-use crate::layout::{get_message_count, is_seeded};
-use crate::prover::{MessageWriter, send_messages};
-use crate::query::{AnswerWeights, ProofSummary, Query, compute_consistency_value};
+use crate::layout::is_seeded;
+use crate::messages::MessageWriter;
+use crate::prover::send_messages;
+use crate::query::{AnswerWeights, Query, compute_consistency_value};
 use crate::share_tree::ShareTree;
-use crate::step_tree::{HolderIds, StepTree};
+use crate::step_tree::{EXPLICIT_COUNT, HolderIds, StepTree, get_seat_node};
 use crate::transcript::{
-    BundleTranscript, LeafHasher, LeafPrefix, MIN_STEP_COUNT, StepHashes, Transcript,
-    get_step_count,
+    BundleTranscript, LeafHasher, LeafPrefix, MIN_STEP_COUNT, StepHashes, get_step_count,
 };
 use crate::{BlockChallenge, CommittedPayment, CompiledPolicy};
 
@@ -38,9 +37,13 @@ struct ProvedPayment {
     size_class: SizeClass,
     shares: [SeatShare; COMMITTEE_SIZE],
     share_tree: ShareTree,
-    /// The summary for the seats 1 to 3, then the messages and the claims for the others.
-    proof_bytes: Vec<u8>,
-    summary_length: usize,
+    proof: Proof,
+}
+
+struct Proof {
+    digest: Digest,
+    /// For each of the seats 4 to 7, its shares of the messages, then the claims.
+    seat_bytes: Vec<u8>,
     answer_check: AnswerCheck,
     leaf: Digest,
 }
@@ -52,6 +55,8 @@ pub(crate) trait Alterations {
     /// `_step` counts the quotients' values as step 0.
     fn alter_coefficients(&self, _step: usize, _coefficients: &mut [Extension]) {}
 
+    fn alter_message_shares(&self, _step: usize, _seat: Seat, _shares: &mut [Extension]) {}
+
     fn alter_slots(&self, _factors: &mut [Extension]) {}
 
     /// `_index` is that of the payment in its bundle, here and below.
@@ -59,7 +64,7 @@ pub(crate) trait Alterations {
 
     fn alter_query(&self, _query: &mut Query) {}
 
-    fn alter_summary(&self, _summary: &mut ProofSummary) {}
+    fn alter_digest(&self, _digest: &mut Digest) {}
 
     /// `_answers` are those at the points 0 to 3.
     fn alter_answers(&self, _index: usize, _answers: &mut [Extension; THRESHOLD]) {}
@@ -101,106 +106,76 @@ pub(crate) fn prove_altered(
     }));
 
     let mut writers = Vec::with_capacity(payments.len());
-    for ((payment, &id), position) in payments.iter_mut().zip(&circuit_ids).zip(first_position..) {
-        let transcript = Transcript::new(rows, &payment.commitment, position);
-        writers.push(MessageWriter::new(set.get_circuit(id), transcript, &mut payment.words));
+    for (index, (payment, &id)) in payments.iter_mut().zip(&circuit_ids).enumerate() {
+        writers.push(MessageWriter::new(set.get_circuit(id), payment, first_position, index));
     }
     let step_counts = set.list_classes().map(|circuit| get_step_count(circuit.layout.key_count));
     let step_count = step_counts.max().unwrap_or(MIN_STEP_COUNT);
     let mut transcript = BundleTranscript::new(rows, &step_tree, first_position, step_count);
     let mut query = send_messages(table, &mut transcript, &mut writers, alterations);
     alterations.alter_query(&mut query);
-    let proofs = Vec::from_iter(writers.into_iter().map(|it| (it.transcript, it.messages)));
 
     let weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
     let (leaf_prefix, nodes) = (transcript.get_leaf_prefix(), transcript.nodes);
-    let mut proved = Vec::with_capacity(payments.len());
-    for (index, (payment, (transcript, messages))) in payments.into_iter().zip(proofs).enumerate() {
-        let circuit = set.get_circuit(circuit_ids[index]);
-        let proof = SentProof { circuit, index, leaf_prefix, transcript, messages };
-        proved.push(proof.publish_answers(
-            payment,
-            &weights[circuit_ids[index].class_index],
-            alterations,
-        ));
-    }
-    Dealing {
-        policy: rows.policy.clone(),
-        step_count,
-        hint: query.hint,
-        step_tree,
-        nodes,
-        payments: proved,
-    }
+    let proofs = Vec::from_iter(writers.into_iter().zip(circuit_ids).map(|(writer, id)| {
+        publish_answers(writer, &weights[id.class_index], leaf_prefix, alterations)
+    }));
+    let payments = payments.into_iter().zip(proofs).map(|(payment, proof)| ProvedPayment {
+        size_class: payment.terms.size_class,
+        shares: payment.shares,
+        share_tree: payment.share_tree,
+        proof,
+    });
+    let (policy, payments) = (rows.policy.clone(), payments.collect());
+    Dealing { policy, step_count, hint: query.hint, step_tree, nodes, payments }
 }
 
-/// A proof after its last step.
-struct SentProof<'a> {
-    circuit: &'a Circuit<'a>,
-    /// The payment's index in its bundle.
-    index: usize,
+/// Computes each seat's answer to the proof that `writer` has sent, and the public values that bind them.
+fn publish_answers(
+    writer: MessageWriter,
+    weights: &AnswerWeights,
     leaf_prefix: LeafPrefix,
-    transcript: Transcript,
-    messages: Vec<Extension>,
-}
-
-impl SentProof<'_> {
-    /// Computes each seat's answer, and the public values that bind them.
-    fn publish_answers(
-        self,
-        mut payment: CommittedPayment,
-        weights: &AnswerWeights,
-        alterations: &impl Alterations,
-    ) -> ProvedPayment {
-        let Self { circuit, index, leaf_prefix, transcript, messages } = self;
-        let layout = circuit.layout;
-        let claims = &messages[get_message_count(layout.key_count)..];
-        let mut summary = ProofSummary::new(transcript.digest(), claims);
-        alterations.alter_summary(&mut summary);
-
-        let words = &mut payment.words[..];
-        let [mut consistency_values, mut answers] = [[Extension::ZERO; THRESHOLD]; 2];
-        for point in 0..THRESHOLD {
-            if let Some(seat_index) = point.checked_sub(1) {
-                payment.generators[seat_index].expand_share(layout, words);
-            }
-            consistency_values[point] = compute_consistency_value(circuit, words);
-            answers[point] = weights.combine_words(circuit, words, &summary);
+    alterations: &impl Alterations,
+) -> Proof {
+    let (circuit, layout, mut digest) = (writer.circuit, writer.circuit.layout, writer.digest);
+    alterations.alter_digest(&mut digest);
+    let mut words = std::mem::take(&mut writer.payment.words);
+    let payment = &*writer.payment;
+    let [mut consistency_values, mut answers] = [[Extension::ZERO; THRESHOLD]; 2];
+    for point in 0..THRESHOLD {
+        if let Some(seat_index) = point.checked_sub(1) {
+            payment.generators[seat_index].expand_share(layout, &mut words);
+            let shares = Extension::as_words(writer.get_seat_values(Seat::ALL[seat_index]));
+            words[layout.messages.clone()].copy_from_slice(&shares[..layout.messages.len()]);
         }
-        answers[0] += -weights.combine_claims(claims);
-        alterations.alter_answers(index, &mut answers);
-        let hashes = Seat::ALL.map(|seat| {
-            let (value, salt) =
-                (evaluate_at_seat(&answers, seat), payment.answer_salts[seat.index()]);
-            Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
-        });
-        let leaf_hasher = LeafHasher::new(leaf_prefix, &payment.commitment, &summary, &hashes);
-        let answer_weight = leaf_hasher.get_answer_weight();
-        let cubic =
-            std::array::from_fn(|point| consistency_values[point] + answer_weight * answers[point]);
-
-        let element_count = 3 + messages.len();
-        let mut proof_bytes = Vec::with_capacity(size_of::<Extension>() * element_count);
-        proof_bytes.extend_from_slice(&summary.digest.0);
-        write_extensions(&[summary.multiplier], &mut proof_bytes);
-        let summary_length = proof_bytes.len();
-        write_extensions(&messages, &mut proof_bytes);
-        ProvedPayment {
-            size_class: payment.terms.size_class,
-            shares: payment.shares,
-            share_tree: payment.share_tree,
-            proof_bytes,
-            summary_length,
-            answer_check: AnswerCheck { hashes, answer_weight, cubic },
-            leaf: leaf_hasher.finish(&cubic),
-        }
+        consistency_values[point] = compute_consistency_value(circuit, &words);
+        answers[point] = weights.combine_words(circuit, &words);
     }
+    answers[0] += -weights.combine_claims(writer.get_claims());
+    alterations.alter_answers(writer.index, &mut answers);
+    let hashes = Seat::ALL.map(|seat| {
+        let (value, salt) = (evaluate_at_seat(&answers, seat), payment.answer_salts[seat.index()]);
+        Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
+    });
+    let leaf_hasher = LeafHasher::new(leaf_prefix, &payment.commitment, &digest, &hashes);
+    let answer_weight = leaf_hasher.get_answer_weight();
+    let cubic =
+        std::array::from_fn(|point| consistency_values[point] + answer_weight * answers[point]);
+
+    let explicit_seats = &Seat::ALL[THRESHOLD - 1..];
+    let mut seat_bytes =
+        Vec::with_capacity(EXPLICIT_COUNT * get_proof_length(layout, explicit_seats[0]));
+    for &seat in explicit_seats {
+        write_extensions(writer.get_seat_values(seat), &mut seat_bytes);
+    }
+    let answer_check = AnswerCheck { hashes, answer_weight, cubic };
+    Proof { digest, seat_bytes, answer_check, leaf: leaf_hasher.finish(&cubic) }
 }
 
 impl Dealing {
     /// The hash of everything public in each proof: the transactions' leaves under the proof root.
     pub fn list_proof_leaves(&self) -> impl Iterator<Item = Digest> {
-        self.payments.iter().map(|payment| payment.leaf)
+        self.payments.iter().map(|payment| payment.proof.leaf)
     }
 
     /// The number of bytes that [`Self::write_shares`] appends for `seats`.
@@ -227,7 +202,7 @@ impl Dealing {
 pub fn get_share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
     let step_count = get_step_count(size_class.key_count());
     get_message_length(
-        is_seeded(seat).into(),
+        if is_seeded(seat) { 1 } else { EXPLICIT_COUNT - 1 },
         step_count,
         std::iter::once((policy.get_layout(size_class), seat)),
     )
@@ -241,8 +216,12 @@ impl ProvedPayment {
         for sibling in self.share_tree.get_path(seat) {
             output.extend_from_slice(&sibling.0);
         }
-        let (summary, messages) = self.proof_bytes.split_at(self.summary_length);
-        output.extend_from_slice(if is_seeded(seat) { summary } else { messages });
-        self.answer_check.write_for_seat(seat, output);
+        let Proof { digest, seat_bytes, answer_check, .. } = &self.proof;
+        let length = seat_bytes.len() / EXPLICIT_COUNT;
+        output.extend_from_slice(match is_seeded(seat) {
+            true => &digest.0,
+            false => &seat_bytes[get_seat_node(0, seat) * length..][..length],
+        });
+        answer_check.write_for_seat(seat, output);
     }
 }

@@ -20,6 +20,7 @@ pub(crate) const AUTHENTICATOR_WORD_COUNT: usize = 2;
 pub(crate) const FIXED_WORD_COUNT: usize = 14;
 const AUTHENTICATOR_STARTS: [usize; 2] = [0, 6];
 const HIDDEN_KEY_START: usize = 2;
+const MESSAGE_KEY_START: usize = 8;
 
 pub(crate) const KEY_WORD_COUNT: usize = 4;
 const SALT_START: usize = KEY_WORD_COUNT + FIXED_WORD_COUNT;
@@ -76,9 +77,14 @@ impl SeatRandomness {
         self.expand_hidden_words(others);
     }
 
-    /// Writes the whole share of a seeded seat to `words`.
+    /// Writes a seeded seat's shares of the messages.
+    pub fn expand_messages(&self, words: &mut [Element]) {
+        expand_key(&create_key(&self.get_fixed_words()[MESSAGE_KEY_START..]), words);
+    }
+
+    /// Writes a seeded seat's shares of all `words` before the messages.
     pub fn expand_share(&self, layout: &Layout, words: &mut [Element]) {
-        let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+        let (witness, hidden) = words[..layout.hidden.end].split_at_mut(layout.hidden.start);
         expand_key(&self.get_witness_key(), witness);
         self.expand_hidden_section(hidden);
     }

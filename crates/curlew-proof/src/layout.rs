@@ -26,10 +26,10 @@ const _: () = assert!(RADIX.pow(DIGIT_COUNT as u32) == BUCKET_COUNT);
 /// A digit is shared as a one-hot vector without entry 0, which the other entries imply.
 pub(crate) const ONE_HOT_LENGTH: usize = RADIX - 1;
 
-/// The dealer claims a value for every digit but the lowest, in which the answer is linear.
-pub(crate) const CLAIM_COUNT: usize = DIGIT_COUNT - 1;
-/// The first sumcheck runs over the bits of those digits, highest first.
-pub(crate) const ROUND_COUNT: usize = CLAIM_COUNT * DIGIT_BITS;
+/// The dealer claims the value of one factor for each digit.
+pub(crate) const CLAIM_COUNT: usize = DIGIT_COUNT;
+/// The first sumcheck runs over the bits of every digit but the lowest, highest first.
+pub(crate) const ROUND_COUNT: usize = (DIGIT_COUNT - 1) * DIGIT_BITS;
 
 /// The number of rounds of the second sumcheck. It has a slot for each key, one for the rows and one
 /// for the masks of the claims.
@@ -37,7 +37,7 @@ pub(crate) const fn get_slot_round_count(key_count: usize) -> usize {
     (key_count + 2).next_power_of_two().ilog2() as usize
 }
 
-/// The number of masked messages: the value of each quotient, then the coefficients of each round
+/// The number of messages: the value of each quotient, then the coefficients of each round
 /// without the linear one.
 pub(crate) const fn get_message_count(key_count: usize) -> usize {
     key_count + 2 * ROUND_COUNT + DIGIT_COUNT * get_slot_round_count(key_count)
@@ -138,18 +138,23 @@ pub(crate) struct Layout {
     pub authenticators: Range<usize>,
     /// The intermediate values in the computation of their tags.
     pub tag_intermediates: Range<usize>,
-    /// One random extension element per message, then one per claim. Adding a masked message to
-    /// the shares of its mask gives shares of the message.
+    /// The product of the masks.
+    pub mask_product: Range<usize>,
+    /// One random extension element per claim.
     pub masks: Range<usize>,
-    /// The words from the authenticators on. The last element is the blinding.
+    /// The committed words from the authenticators on. The last element is the blinding.
     pub hidden: Range<usize>,
+    /// The messages of the proof. Each is shared when it is sent, so no commitment covers them.
+    pub messages: Range<usize>,
 }
 
 /// The word counts that differ between the versions of an opening.
 pub(crate) struct FormatSizes {
     pub separation: usize,
     pub one_hots: usize,
+    pub mask_product: usize,
     pub masks: usize,
+    pub messages: usize,
 }
 
 impl Layout {
@@ -157,7 +162,9 @@ impl Layout {
         let sizes = FormatSizes {
             separation: 2 * key_count,
             one_hots: key_count * DIGIT_COUNT * ONE_HOT_LENGTH,
-            masks: 2 * (get_message_count(key_count) + CLAIM_COUNT),
+            mask_product: 2,
+            masks: 2 * CLAIM_COUNT,
+            messages: 2 * get_message_count(key_count),
         };
         Self::from_sizes(key_count, member_count, largest_bucket_size, sizes)
     }
@@ -189,15 +196,17 @@ impl Layout {
             quotient: cursor.take(largest_bucket_size + (cursor.0 + largest_bucket_size) % 2),
             authenticators: cursor.take(2 * AUTHENTICATOR_WORD_COUNT),
             tag_intermediates: cursor.take(tag_proof.word_count.next_multiple_of(2)),
+            mask_product: cursor.take(sizes.mask_product),
             masks: cursor.take(sizes.masks),
             hidden: cursor.take(2),
+            messages: cursor.take(sizes.messages),
         };
         layout.hidden.start = layout.authenticators.start;
         layout
     }
 
     pub fn word_count(&self) -> usize {
-        self.hidden.end
+        self.messages.end
     }
 
     /// The words before the hidden ones.
@@ -220,6 +229,10 @@ impl Layout {
 
     pub fn get_authenticators<'a>(&self, words: &'a [Element]) -> &'a [Extension] {
         Extension::from_words(&words[self.authenticators.clone()])
+    }
+
+    pub fn get_masks<'a>(&self, words: &'a [Element]) -> &'a [Extension] {
+        Extension::from_words(&words[self.masks.clone()])
     }
 
     pub fn get_one_hot(&self, key_index: usize, digit_index: usize) -> Range<usize> {

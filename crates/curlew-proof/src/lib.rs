@@ -30,6 +30,7 @@ mod evaluation;
 mod hidden;
 mod holding;
 mod layout;
+mod messages;
 mod opening;
 mod point;
 mod policy;

@@ -126,7 +126,7 @@ impl Opening {
     ) -> Result<(PublicTerms, Digest), CommitError> {
         let witness_keys = self.seats.each_ref().map(|seat| seat.witness_key.clone());
         let (terms, share_hashes) = if self.version == OpeningVersion::Four {
-            let (terms, mut words) = encode_payment(policy, payment)?;
+            let (terms, _, mut words) = encode_payment(policy, payment)?;
             let layout = policy.get_layout(terms.size_class);
             let shares =
                 share_witness(layout, layout.get_witness_section(), &witness_keys, &mut words);

@@ -38,14 +38,18 @@ impl Lines {
     }
 }
 
-/// Returns the weights that evaluate a table of `length` entries at `point`.
+/// Returns the weights that evaluate a table of `length` entries at `point`, times `scale`.
 ///
 /// # Panics
 /// If `length` is 0, or exceeds 2 to the power of the number of coordinates.
-pub(crate) fn list_point_weights(length: usize, point: &[Extension]) -> Vec<Extension> {
+pub(crate) fn list_point_weights(
+    length: usize,
+    point: &[Extension],
+    scale: Extension,
+) -> Vec<Extension> {
     assert!((1..=1 << point.len()).contains(&length), "table has {length} entries");
     let mut weights = vec![Extension::ZERO; length + 1];
-    weights[0] = Extension::ONE;
+    weights[0] = scale;
     for (round, &coordinate) in point.iter().enumerate().rev() {
         let (low, high) = weights.split_at_mut(length.div_ceil(2 << round));
         let high = &mut high[..low.len()];
@@ -75,7 +79,7 @@ mod tests {
                 point.iter().fold(table.to_vec(), |table, &at| Lines::new(table, 1).fold(at));
             assert_eq!(
                 folded,
-                [dot(table, &list_point_weights(length, point))],
+                [dot(table, &list_point_weights(length, point, Extension::ONE))],
                 "{length} entries"
             );
         }

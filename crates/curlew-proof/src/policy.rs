@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot_words, prefetch, run_with_bmi2};
+use curlew_crypto::vector::{add_quotients, dot_words, prefetch};
 use curlew_crypto::{Element, Extension, Seat};
 use curlew_rules::{
     BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, Policy, PublicTerms, ScreeningKey, SizeClass,
@@ -87,30 +87,16 @@ impl CompiledPolicy {
         keys: &[ScreeningKey],
         quotient: &mut [Element],
     ) -> KeyWords {
-        let divisions = keys.iter().map(|key| {
-            (self.get_polynomial(key.bucket.into()), Element::new(key.fingerprint), Element::ZERO)
-        });
-        let mut divisions = ArrayVec::<_, MAX_SCREENING_KEY_COUNT>::from_iter(divisions);
-        let length = divisions.iter().map(|division| division.0.len()).max().unwrap_or(0);
-        divisions.iter().for_each(|division| prefetch(division.0));
-        // The divisions advance together, so that their multiplications overlap.
-        run_with_bmi2(
-            #[inline(always)]
-            || {
-                for degree in (0..length).rev() {
-                    let mut sum = 0;
-                    for (polynomial, fingerprint, carry) in &mut divisions {
-                        let coefficient = polynomial.get(degree).copied().unwrap_or_default();
-                        *carry = carry.multiply_add(*fingerprint, coefficient);
-                        sum += u128::from(carry.value());
-                    }
-                    if degree > 0 {
-                        quotient[degree - 1] = Element::from_wide(sum);
-                    }
-                }
-            },
-        );
-        divisions.iter().map(|&(.., remainder)| remainder).collect()
+        keys.iter().for_each(|key| prefetch(self.get_polynomial(key.bucket.into())));
+        let divide = |keys: &[ScreeningKey]| {
+            let (mut polynomials, mut roots) = <([&[Element]; 4], [Element; 4])>::default();
+            for ((polynomial, root), key) in polynomials.iter_mut().zip(&mut roots).zip(keys) {
+                (*polynomial, *root) =
+                    (self.get_polynomial(key.bucket.into()), Element::new(key.fingerprint));
+            }
+            add_quotients(quotient, polynomials, roots)
+        };
+        keys.chunks(4).flat_map(divide).take(keys.len()).collect()
     }
 
     /// Evaluates every bucket's polynomial at the point whose powers are `powers`.

@@ -1,64 +1,26 @@
 //! The dealer's messages: the quotients' values, a sumcheck over the rows and the bucket table, a sumcheck
-//! over the keys, then masked claims. The proofs of a bundle take each step together.
+//! over the keys, then the claims. The proofs of a bundle take each step together.
+
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot, multiply, run_with_bmi2};
+use curlew_crypto::vector::{add_scaled, dot, multiply, run_with_bmi2};
 use curlew_crypto::{Element, Extension};
-use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
+use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, SizeClass};
 
-use crate::answer::{ShortHash, truncate_digest};
 use crate::challenge::{HINT_LENGTH, Hint};
-use crate::circuit::{Circuit, RowSink};
+use crate::circuit::{Circuit, OneHotWeights, RowSink};
 use crate::dealing::Alterations;
-use crate::layout::{CLAIM_COUNT, DIGIT_COUNT, ROUND_COUNT, get_digit};
+use crate::layout::{DIGIT_COUNT, ONE_HOT_LENGTH, ROUND_COUNT, get_digit};
+use crate::messages::MessageWriter;
 use crate::point::Lines;
 use crate::policy::KeyWords;
 use crate::query::{DigitValues, Query};
 use crate::term::Term;
-use crate::transcript::{BundleTranscript, Transcript};
+use crate::transcript::{BundleTranscript, Claims};
 
 /// One value for each screening key.
 type KeyValues = ArrayVec<Extension, MAX_SCREENING_KEY_COUNT>;
-
-/// The proof of one transaction so far.
-pub(crate) struct MessageWriter<'a> {
-    pub circuit: &'a Circuit<'a>,
-    pub transcript: Transcript,
-    /// The plaintext vector. Each message replaces its mask.
-    pub words: &'a mut [Element],
-    /// Each message less its mask, and at the end the claims.
-    pub messages: Vec<Extension>,
-}
-
-impl<'a> MessageWriter<'a> {
-    pub fn new(circuit: &'a Circuit<'a>, transcript: Transcript, words: &'a mut [Element]) -> Self {
-        let messages = Vec::with_capacity(circuit.layout.masks.len() / 2);
-        Self { circuit, transcript, words, messages }
-    }
-
-    /// The masks of the values that have not been sent.
-    #[inline]
-    fn get_masks(&mut self) -> &mut [Extension] {
-        let masks = Extension::from_words_mut(&mut self.words[self.circuit.layout.masks.clone()]);
-        &mut masks[self.messages.len()..]
-    }
-
-    #[inline]
-    fn send_values(&mut self, values: &[Extension]) -> ShortHash {
-        let start = self.messages.len();
-        for &value in values {
-            let mask = std::mem::replace(&mut self.get_masks()[0], value);
-            self.messages.push(value - mask);
-        }
-        self.transcript.append_step(&self.messages[start..])
-    }
-
-    /// Sends `claims`, which already contain their masks.
-    fn send_claims(&mut self, claims: &[Extension]) -> ShortHash {
-        self.messages.extend_from_slice(claims);
-        self.transcript.append_step(claims)
-    }
-}
 
 /// Sends every message and claim of the `writers` of a bundle, and returns its query.
 /// `table` has the value of each bucket.
@@ -70,56 +32,61 @@ pub(crate) fn send_messages(
 ) -> Query {
     let step_count = transcript.step_count();
     let mut query = Query { challenges: Vec::with_capacity(step_count), hint: Hint::default() };
-    let lookup_scale = transcript.draw_challenge(writers.iter_mut().map(|writer| {
-        let mut values = compute_quotient_values(writer.circuit, table, writer.words);
+    for writer in &mut *writers {
+        let mut values = compute_quotient_values(writer.circuit, table, &writer.payment.words);
         alterations.alter_quotient_values(&mut values);
-        writer.send_values(&values)
-    }));
+        writer.send_values(transcript, 0, &values, alterations);
+    }
+    let lookup_scale = transcript.draw_challenge();
     query.challenges.push(lookup_scale);
 
-    let mut sumchecks = Vec::from_iter(writers.iter().map(|it| RowSumcheck::new(it, lookup_scale)));
+    let mut row_weights = [const { None }; SizeClass::ALL.len()];
+    let mut sumchecks = Vec::from_iter(writers.iter().map(|writer| {
+        let row_weights = row_weights[writer.payment.terms.size_class as usize]
+            .get_or_insert_with(|| writer.circuit.list_row_weights(lookup_scale));
+        RowSumcheck::new(writer, row_weights)
+    }));
     let mut table = table.to_vec();
     for step in 1..=ROUND_COUNT {
         if table.len() == HINT_LENGTH {
             query.hint.copy_from_slice(&table);
         }
         let mut lines = Lines::new(table, 1);
-        let hashes = writers.iter_mut().zip(&sumchecks).map(|(writer, sumcheck)| {
+        for (writer, sumcheck) in writers.iter_mut().zip(&sumchecks) {
             let mut coefficients = sumcheck.compute_round(&lines);
             alterations.alter_coefficients(step, &mut coefficients);
-            writer.send_values(&coefficients)
-        });
-        let coordinate = transcript.draw_challenge(hashes);
+            writer.send_values(transcript, step, &coefficients, alterations);
+        }
+        let coordinate = transcript.draw_challenge();
         table = lines.fold(coordinate);
         sumchecks.iter_mut().for_each(|sumcheck| sumcheck.fold_tables(table.len(), coordinate));
         query.challenges.push(coordinate);
     }
 
     let digit_values = query.compute_digit_values();
-    let pairs = sumchecks.into_iter().zip(&mut *writers);
+    let pairs = sumchecks.into_iter().zip(&*writers);
     let mut slots = Vec::from_iter(pairs.map(|(it, writer)| it.list_slots(&digit_values, writer)));
     slots.iter_mut().for_each(|factors| alterations.alter_slots(factors));
     for step in ROUND_COUNT + 1..step_count {
         let mut rounds = Vec::with_capacity(slots.len());
-        let hashes =
-            writers.iter_mut().zip(&mut slots).enumerate().map(|(index, (writer, slots))| {
-                match slots.len() / DIGIT_COUNT {
-                    0 => truncate_digest(writer.transcript.digest()),
-                    1 => {
-                        let claims = &mut std::mem::take(slots)[1..];
-                        alterations.alter_claims(index, claims);
-                        writer.send_claims(claims)
-                    }
-                    _ => {
-                        let lines = Lines::new(std::mem::take(slots), DIGIT_COUNT);
-                        let mut coefficients = compute_slot_round(&lines);
-                        alterations.alter_coefficients(step, &mut coefficients);
-                        rounds.push((index, lines));
-                        writer.send_values(&coefficients)
-                    }
+        for (index, (writer, slots)) in writers.iter_mut().zip(&mut slots).enumerate() {
+            match Claims::try_from(std::mem::take(slots)) {
+                Ok(mut claims) => {
+                    alterations.alter_claims(index, &mut claims);
+                    writer.send_claims(transcript, step, claims);
                 }
-            });
-        let coordinate = transcript.draw_challenge(hashes);
+                // A proof with fewer steps than its bundle has ended.
+                Err(slots) if slots.is_empty() => {}
+                Err(slots) => {
+                    let lines = Lines::new(slots, DIGIT_COUNT);
+                    let mut coefficients = compute_slot_round(&lines);
+                    alterations.alter_coefficients(step, &mut coefficients);
+                    rounds.push((index, lines));
+                    writer.send_values(transcript, step, &coefficients, alterations);
+                }
+            }
+        }
+        let coordinate = transcript.draw_challenge();
         rounds.into_iter().for_each(|(index, mut lines)| slots[index] = lines.fold(coordinate));
         query.challenges.push(coordinate);
     }
@@ -167,6 +134,20 @@ impl RowSink for FactorWriter<'_> {
         self.factors[0].push(Term::evaluate_sum(left, self.words));
         self.factors[1].push(Term::evaluate_sum(right, self.words));
     }
+
+    fn push_one_hot_rows(&mut self, words: Range<usize>, weights: [&OneHotWeights; 3]) {
+        let (one_hots, start) =
+            (self.words[words].as_chunks::<ONE_HOT_LENGTH>().0, self.factors[0].len());
+        self.factors.iter_mut().for_each(|it| it.resize(start + one_hots.len(), Extension::ZERO));
+        let mut entries = Vec::with_capacity(one_hots.len());
+        for index in 0..ONE_HOT_LENGTH {
+            entries.clear();
+            entries.extend(one_hots.iter().map(|one_hot| Extension::from(one_hot[index])));
+            for (factors, weights) in self.factors.iter_mut().zip(weights) {
+                add_scaled(&mut factors[start..], &entries, weights[index]);
+            }
+        }
+    }
 }
 
 /// The tables of one transaction's first sumcheck, folded at the challenges so far.
@@ -183,13 +164,13 @@ struct RowSumcheck {
 }
 
 impl RowSumcheck {
-    fn new(writer: &MessageWriter, lookup_scale: Extension) -> Self {
-        let (circuit, layout, words) = (writer.circuit, writer.circuit.layout, &*writer.words);
+    fn new(writer: &MessageWriter, row_weights: &[Extension]) -> Self {
+        let (circuit, layout, words) =
+            (writer.circuit, writer.circuit.layout, &*writer.payment.words);
         let factors = [(); 2].map(|()| Vec::with_capacity(layout.row_count + 1));
         let mut sink = FactorWriter { words, factors };
         circuit.write_rows(&mut sink);
-        let row_weights = circuit.list_row_weights(lookup_scale);
-        multiply(&mut sink.factors[0], &row_weights);
+        multiply(&mut sink.factors[0], row_weights);
         let factors = sink.factors.map(|mut factors| {
             factors.resize(layout.row_count, Extension::ZERO);
             Lines::new(factors, 1)
@@ -229,9 +210,8 @@ impl RowSumcheck {
         multiply(&mut self.entries, &KeyValues::from_iter(halves.map(|half| values[half])));
     }
 
-    /// After the last round, returns the [`DIGIT_COUNT`] factors of each slot of the second sumcheck. The
-    /// first factor stays shared, because the answer is linear in it.
-    fn list_slots(self, digit_values: &DigitValues, writer: &mut MessageWriter) -> Vec<Extension> {
+    /// After the last round, returns the [`DIGIT_COUNT`] factors of each slot of the second sumcheck.
+    fn list_slots(self, digit_values: &DigitValues, writer: &MessageWriter) -> Vec<Extension> {
         let mut slots = Vec::with_capacity(self.buckets.len() + 3);
         for (&bucket, &row_weight) in self.buckets.iter().zip(&self.row_weights) {
             let mut factors: [_; DIGIT_COUNT] =
@@ -240,9 +220,10 @@ impl RowSumcheck {
             slots.push(factors);
         }
         let [left, right] = self.factors.map(|lines| lines.split().0[0]);
-        let [mut rows, mut masks] = [Extension::ONE, Extension::ZERO].map(|it| [it; DIGIT_COUNT]);
+        let mut rows = [Extension::ONE; DIGIT_COUNT];
         [rows[0], rows[1]] = [right, left];
-        masks[1..].copy_from_slice(writer.get_masks().last_chunk::<CLAIM_COUNT>().expect("masks"));
+        let masks = writer.circuit.layout.get_masks(&writer.payment.words);
+        let masks = masks.try_into().expect("a mask for each factor");
         slots.extend([rows, masks]);
         slots.into_flattened()
     }

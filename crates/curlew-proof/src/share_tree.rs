@@ -7,7 +7,8 @@ use curlew_rules::{MemberId, Payment, PublicTerms};
 use crate::codec::{DecodeError, read_array};
 use crate::opening::SeatOpening;
 
-type ShareStripes = StripeHashes<512>;
+/// With 12 keys and 40 members, the hidden section fits in one stripe.
+type ShareStripes = StripeHashes<576>;
 
 /// The input of a share's hashes.
 pub(crate) struct ShareSections<'a> {

@@ -1,10 +1,11 @@
 //! The tree that combines the step hashes of a bundle's proofs.
 //!
-//! A holder must see that the messages of each proof in which it has one of the seats 4 to 7 precede each
-//! challenge. Those proofs form its leaf, so it receives a few nodes instead of the hashes of all other proofs.
+//! A holder must see that its shares of the messages precede each challenge. The seats 1 to 3 expand theirs from
+//! committed keys. A holder's other seats form its leaf, so it receives a few nodes instead of the hashes of all seats.
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, HashDomain, Seat, THRESHOLD};
 
 use crate::BUNDLE_SIZE;
@@ -12,25 +13,30 @@ use crate::answer::{ShortHash, truncate_digest};
 use crate::layout::is_seeded;
 use crate::transcript::StepHashes;
 
-/// The holders of one transaction, by seat. Any numbers serve, if the dealer and the holders have the same.
+/// The holders of one transaction, by seat. Any distinct numbers serve, if the dealer and the holders have the same.
 pub type HolderIds = [u16; COMMITTEE_SIZE];
 
-/// Up to this size, the hashes of the other proofs are no longer than a path in the tree.
-const MAX_FLAT_SIZE: usize = 8;
 /// The leaves of one branch fill a block of the hash.
 const BRANCH_SIZE: usize = 4;
 const SEEDED_COUNT: usize = THRESHOLD - 1;
+/// The number of seats that receive their shares of the messages.
+pub(crate) const EXPLICIT_COUNT: usize = COMMITTEE_SIZE - SEEDED_COUNT;
 
-/// The nodes are the proofs, then the leaves, then the branches. A small bundle has only the proofs.
-pub(crate) struct StepTree {
-    size: usize,
-    /// For each leaf, a bit for each of its proofs.
-    leaves: Vec<u64>,
-    /// By proof, the leaf of each of the seats 4 to 7.
-    leaf_indices: Vec<[usize; COMMITTEE_SIZE - SEEDED_COUNT]>,
+/// Returns the node of one of the seats 4 to 7 of the proof with `index` in its bundle.
+pub(crate) fn get_seat_node(index: usize, seat: Seat) -> usize {
+    index * EXPLICIT_COUNT + seat.index() - SEEDED_COUNT
 }
 
-/// The nodes that one verifier needs besides its own proofs.
+/// The nodes are the seats 4 to 7 of each proof, then the leaves, then the branches.
+pub(crate) struct StepTree {
+    /// By seat node, the index of its leaf.
+    leaf_indices: Vec<u8>,
+    /// The seat nodes of each leaf.
+    leaves: Vec<ArrayVec<u8, BUNDLE_SIZE>>,
+}
+const _: () = assert!(BUNDLE_SIZE * EXPLICIT_COUNT <= 1 << u8::BITS);
+
+/// The nodes that one verifier needs besides its own seats.
 #[derive(Default)]
 pub(crate) struct NodeSelection {
     pub received: Vec<usize>,
@@ -42,58 +48,51 @@ impl StepTree {
     /// Returns the tree of a bundle whose transactions have `committees`.
     pub fn new(committees: &[HolderIds]) -> Self {
         assert!(committees.len() <= BUNDLE_SIZE, "bundle has {} committees", committees.len());
-        let mut tree =
-            Self { size: committees.len(), leaves: Vec::new(), leaf_indices: Vec::new() };
-        let mut holders = Vec::new();
-        for (index, committee) in
-            committees.iter().enumerate().filter(|_| tree.size > MAX_FLAT_SIZE)
-        {
-            tree.leaf_indices.push(std::array::from_fn(|seat_index| {
-                let holder = committee[SEEDED_COUNT + seat_index];
-                let leaf = holders.iter().position(|&it| it == holder).unwrap_or_else(|| {
-                    holders.push(holder);
-                    tree.leaves.push(0);
-                    holders.len() - 1
-                });
-                tree.leaves[leaf] |= 1 << index;
-                leaf
-            }));
-        }
-        tree
+        let (mut holders, mut leaves) = (Vec::new(), Vec::<ArrayVec<_, _>>::new());
+        let seat_holders = committees.iter().flat_map(|committee| &committee[SEEDED_COUNT..]);
+        let leaf_indices = seat_holders.zip(0..=u8::MAX).map(|(holder, node)| {
+            let leaf = holders.iter().position(|&it| it == holder).unwrap_or_else(|| {
+                holders.push(holder);
+                leaves.push(ArrayVec::new());
+                holders.len() - 1
+            });
+            leaves[leaf].push(node);
+            leaf as u8
+        });
+        Self { leaf_indices: leaf_indices.collect(), leaves }
+    }
+
+    /// The number of proofs.
+    pub fn size(&self) -> usize {
+        self.leaf_indices.len() / EXPLICIT_COUNT
     }
 
     /// The leaves and the branches.
     pub fn list_inner_nodes(&self) -> Range<usize> {
-        self.size..self.size + self.leaves.len() + self.leaves.len().div_ceil(BRANCH_SIZE)
+        self.leaf_indices.len()..self.list_roots().end
     }
 
-    /// The nodes that a challenge hashes.
+    /// The branches, which a challenge hashes.
     pub fn list_roots(&self) -> Range<usize> {
-        match self.leaves.len() {
-            0 => 0..self.size,
-            leaf_count => self.size + leaf_count..self.list_inner_nodes().end,
-        }
+        let start = self.leaf_indices.len() + self.leaves.len();
+        start..start + self.leaves.len().div_ceil(BRANCH_SIZE)
     }
 
     /// Returns the nodes for the verifier of `seats`, each with its transaction's index in the bundle.
     /// A substitute opens the leaves of the holders that it replaces.
     pub fn select_nodes(&self, seats: impl Iterator<Item = (usize, Seat)>) -> NodeSelection {
-        let (mut own_proofs, mut needed_proofs) = (0u64, 0u64);
-        let mut is_opened = vec![false; self.leaves.len()];
+        let [mut is_own, mut is_opened] = [[false; BUNDLE_SIZE * EXPLICIT_COUNT]; 2];
         for (index, seat) in seats.filter(|&(_, seat)| !is_seeded(seat)) {
-            own_proofs |= 1 << index;
-            if let Some(leaves) = self.leaf_indices.get(index) {
-                let leaf = leaves[seat.index() - SEEDED_COUNT];
-                is_opened[leaf] = true;
-                needed_proofs |= self.leaves[leaf];
-            }
+            let node = get_seat_node(index, seat);
+            is_own[node] = true;
+            is_opened[usize::from(self.leaf_indices[node])] = true;
         }
-        if self.leaves.is_empty() {
-            needed_proofs = !u64::MAX.unbounded_shl(self.size as u32);
-        }
-        let mut received = Vec::from_iter(iter_bits(needed_proofs & !own_proofs));
+        let is_opened = &is_opened[..self.leaves.len()];
+        let opened = self.leaves.iter().zip(is_opened).filter(|it| *it.1).flat_map(|it| it.0);
+        let mut received =
+            Vec::from_iter(opened.map(|&it| usize::from(it)).filter(|&it| !is_own[it]));
         let mut computed = Vec::new();
-        let first_leaves = (self.size..).step_by(BRANCH_SIZE);
+        let first_leaves = (self.leaf_indices.len()..).step_by(BRANCH_SIZE);
         for ((flags, first_leaf), branch) in
             is_opened.chunks(BRANCH_SIZE).zip(first_leaves).zip(self.list_roots())
         {
@@ -113,31 +112,25 @@ impl StepTree {
     pub fn compute_node(&self, node: usize, steps: Range<usize>, nodes: &mut [StepHashes]) {
         static LEAF_DOMAIN: HashDomain = HashDomain::new("proof/step-leaf");
         static BRANCH_DOMAIN: HashDomain = HashDomain::new("proof/step-branch");
-        let (domain, first_child, children) = match self.leaves.get(node - self.size) {
-            Some(&proofs) => (&LEAF_DOMAIN, 0, proofs),
+        let first_leaf = self.leaf_indices.len();
+        let (domain, first_child, children) = match self.leaves.get(node - first_leaf) {
+            Some(seat_nodes) => (&LEAF_DOMAIN, 0, &seat_nodes[..]),
             None => {
                 let start = (node - self.list_roots().start) * BRANCH_SIZE;
                 let child_count = BRANCH_SIZE.min(self.leaves.len() - start);
-                (&BRANCH_DOMAIN, self.size + start, (1 << child_count) - 1)
+                (&BRANCH_DOMAIN, first_leaf + start, &[0, 1, 2, 3][..child_count])
             }
         };
-        let mut input = [ShortHash::default(); BUNDLE_SIZE];
-        let length = (children.count_ones() as usize).next_multiple_of(BRANCH_SIZE);
         for step in steps {
-            for (hash, child) in input.iter_mut().zip(iter_bits(children)) {
-                *hash = nodes[first_child + child][step];
-            }
-            let hasher = domain.create_hasher().absorb(input[..length].as_flattened());
+            let hasher =
+                children.chunks(BRANCH_SIZE).fold(domain.create_hasher(), |hasher, children| {
+                    let mut block = [ShortHash::default(); BRANCH_SIZE];
+                    for (hash, &child) in block.iter_mut().zip(children) {
+                        *hash = nodes[first_child + usize::from(child)][step];
+                    }
+                    hasher.absorb(block.as_flattened())
+                });
             nodes[node][step] = truncate_digest(hasher.digest());
         }
     }
-}
-
-/// Returns the indices of the bits that are set.
-fn iter_bits(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let index = (bits != 0).then(|| bits.trailing_zeros() as usize);
-        bits &= bits.wrapping_sub(1);
-        index
-    })
 }

@@ -1,7 +1,7 @@
 //! The terms of an affine function of the vector. The dealer evaluates them, and the weights of an answer are
 //! their transpose.
 
-use curlew_crypto::vector::{add_scaled, dot_short, dot_words};
+use curlew_crypto::vector::{add_scaled, dot_words};
 use curlew_crypto::{Element, Extension};
 
 use crate::authenticator::rows::SparseSums;
@@ -41,9 +41,6 @@ impl Term<'_> {
             Self::Minus(index) => (-words[index]).into(),
             Self::Constant(value) => value,
             Self::Pair(index) => Extension::new(words[index], words[index + 1]),
-            Self::Weighted(start, &[first, second, third]) => {
-                dot_short(words[start..].first_chunk().expect("3 words"), &[first, second, third])
-            }
             Self::Weighted(start, weights) => dot_words(&words[start..][..weights.len()], weights),
             Self::Sparse(sums, weights) => {
                 let mut value = Extension::ZERO;
@@ -81,12 +78,6 @@ impl AffineFunction {
                 weights[index] += scale;
                 weights[index + 1] += multiply_by_unit(scale);
             }
-            // Vector stores to adjacent short runs would stall the loads that follow them.
-            Term::Weighted(start, terms) if terms.len() <= 3 => {
-                for (weight, &term) in weights[start..][..terms.len()].iter_mut().zip(terms) {
-                    *weight = term.multiply_add(scale, *weight);
-                }
-            }
             Term::Weighted(start, terms) => {
                 add_scaled(&mut weights[start..][..terms.len()], terms, scale)
             }
@@ -94,7 +85,8 @@ impl AffineFunction {
                 for (terms, &sum_weight) in sums.iter().zip(sum_weights) {
                     let weight = scale * sum_weight;
                     for &(index, factor) in terms {
-                        weights[index] += weight * factor;
+                        weights[index] +=
+                            if factor == Element::ONE { weight } else { weight * factor };
                     }
                 }
             }

@@ -1,7 +1,6 @@
 //! A holder's verification of its shares of one bundle.
 
 use curlew_crypto::sharing::get_secret_weight;
-use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
@@ -13,15 +12,15 @@ use crate::codec::{
     DecodeError, read_array, read_extension_list, read_extensions, read_slice, read_words,
 };
 use crate::hidden::SeatRandomness;
-use crate::layout::{Layout, get_message_count, is_seeded};
-use crate::query::{AnswerWeights, ProofSummary, Query, compute_consistency_value};
+use crate::layout::{CLAIM_COUNT, Layout, get_message_count, is_seeded};
+use crate::query::{AnswerWeights, Query, compute_consistency_value};
 use crate::share_tree::{
     ShareSections, compute_commitment, get_path_length, hash_shares, read_root,
 };
-use crate::step_tree::{HolderIds, StepTree};
+use crate::step_tree::{HolderIds, StepTree, get_seat_node};
 use crate::transcript::{
-    BundleTranscript, LeafHasher, LeafPrefix, MAX_STEP_COUNT, MIN_STEP_COUNT, StepHashes,
-    Transcript, get_step_count,
+    BundleTranscript, LeafHasher, LeafPrefix, MAX_STEP_COUNT, MIN_STEP_COUNT, get_step_count,
+    hash_claims, list_step_lengths,
 };
 use crate::{BUNDLE_SIZE, HolderChallenge, Holding, RetainedShare};
 
@@ -150,8 +149,12 @@ pub fn verify_bundle(
     let share_hashes = hash_shares(shares.iter().map(EncodedShare::get_sections).collect());
     let mut proofs = Vec::with_capacity(seats.len());
     for (share, (_, share_hash)) in shares.iter().zip(share_hashes) {
-        let step_hashes = &mut transcript.nodes[get_index(&share.held)];
-        proofs.push(share.read_proof(member, share_hash, step_hashes)?);
+        proofs.push(share.read_proof(
+            member,
+            share_hash,
+            get_index(&share.held),
+            &mut transcript,
+        )?);
     }
 
     let query = Query { challenges: transcript.draw_challenges(&selection.computed), hint };
@@ -214,9 +217,9 @@ struct EncodedShare<'a> {
 /// What a seat knows of its transaction's proof.
 struct ReadProof {
     commitment: Digest,
-    summary: ProofSummary,
-    /// The masked messages and the claims. Empty for the seats 1 to 3.
-    messages: Vec<Extension>,
+    digest: Digest,
+    /// The shares of the messages, then the claims. Empty for the seats 1 to 3.
+    values: Vec<Extension>,
 }
 
 impl<'a> EncodedShare<'a> {
@@ -246,12 +249,13 @@ impl<'a> EncodedShare<'a> {
         ShareSections { key: &self.key, witness_key, sections: self.sections }
     }
 
-    /// Decodes the proof. One of the seats 4 to 7 also derives `step_hashes`.
+    /// Decodes the proof, which has `index` in its bundle. One of the seats 4 to 7 adds its steps to `transcript`.
     fn read_proof(
         &self,
         member: MemberId,
         share_hash: Digest,
-        step_hashes: &mut StepHashes,
+        index: usize,
+        transcript: &mut BundleTranscript,
     ) -> Result<ReadProof, DecodeError> {
         let Circuit { challenges, layout, .. } = self.circuit;
         let HeldSeat { position, terms, seat } = self.held;
@@ -259,45 +263,47 @@ impl<'a> EncodedShare<'a> {
         let policy_digest = challenges.policy.policy().digest();
         let commitment = compute_commitment(&policy_digest, member, &terms, &share_root);
         let input = &mut { self.proof };
-        // Any 4 seats include one that derives the summary, and they have the same proof leaf.
         if is_seeded(seat) {
-            let (digest, mut multiplier) = (Digest(read_array(input)?), Extension::ZERO);
-            read_extensions(input, std::slice::from_mut(&mut multiplier))?;
-            let summary = ProofSummary { digest, multiplier };
-            return Ok(ReadProof { commitment, summary, messages: Vec::new() });
+            let digest = Digest(read_array(input)?);
+            return Ok(ReadProof { commitment, digest, values: Vec::new() });
         }
-        let messages = read_extension_list(input, layout.masks.len() / 2)?;
-        let mut transcript = Transcript::new(challenges, &commitment, position);
-        transcript.append_steps(layout.key_count, &messages);
-        *step_hashes = transcript.get_step_hashes();
-        let claims = &messages[get_message_count(layout.key_count)..];
-        let summary = ProofSummary::new(transcript.digest(), claims);
-        Ok(ReadProof { commitment, summary, messages })
+        let values = read_extension_list(input, get_message_count(layout.key_count) + CLAIM_COUNT)?;
+        let (mut shares, claims) =
+            values.split_last_chunk().expect("the values end with the claims");
+        let (node, digest) =
+            (get_seat_node(index, seat), hash_claims(challenges, &commitment, position, claims));
+        for (step, length) in list_step_lengths(layout.key_count).enumerate() {
+            let shares = shares.split_off(..length).expect("a share of each message");
+            transcript.add_shares(node, step, &self.key, shares);
+        }
+        transcript.add_claims(node, get_step_count(layout.key_count) - 1, digest);
+        Ok(ReadProof { commitment, digest, values })
     }
 
     /// Decodes the share into `words`, computes its answer and checks that against the cubic.
     fn check_answer(
         &self,
-        &ReadProof { commitment, ref summary, ref messages }: &ReadProof,
+        &ReadProof { commitment, ref digest, ref values }: &ReadProof,
         weights: &AnswerWeights,
         leaf_prefix: LeafPrefix,
         words: &mut [Element],
     ) -> Result<VerifiedShare, ShareError> {
         let (circuit, layout, seat) = (self.circuit, self.circuit.layout, self.held.seat);
         decode_share(layout, seat, &self.randomness, self.sections, words)?;
-        let mut value = Extension::ZERO;
-        if !is_seeded(seat) {
-            let (messages, claims) = messages.split_at(get_message_count(layout.key_count));
-            let masks = Extension::from_words_mut(&mut words[layout.masks.clone()]);
-            add_scaled(&mut masks[..messages.len()], messages, get_secret_weight(seat).into());
-            value = -weights.combine_claims(claims) * get_secret_weight(seat);
+        let (messages, mut value) = (&mut words[layout.messages.clone()], Extension::ZERO);
+        match values.split_last_chunk() {
+            Some((shares, claims)) => {
+                messages.copy_from_slice(Extension::as_words(shares));
+                value = -weights.combine_claims(claims) * get_secret_weight(seat);
+            }
+            None => self.randomness.expand_messages(messages),
         }
-        value += weights.combine_words(circuit, words, summary);
+        value += weights.combine_words(circuit, words);
         let consistency_value = compute_consistency_value(circuit, words);
         let answer = Answer { value, salt: self.randomness.get_answer_salt() };
         let mut answer_check = self.answer_check.clone();
         answer_check.hashes[seat.index()] = answer.hash(consistency_value);
-        let leaf_hasher = LeafHasher::new(leaf_prefix, &commitment, summary, &answer_check.hashes);
+        let leaf_hasher = LeafHasher::new(leaf_prefix, &commitment, digest, &answer_check.hashes);
         answer_check.answer_weight = leaf_hasher.get_answer_weight();
         if answer_check.get_consistency_value(seat, &answer) != consistency_value {
             return Err(ShareError::Inconsistent);
@@ -310,7 +316,7 @@ impl<'a> EncodedShare<'a> {
     }
 }
 
-/// Unpacks the explicit `words` of `seat` from the bytes of both sections, and expands the others.
+/// Unpacks the explicit `words` of `seat` from the bytes of both sections, and expands the other committed ones.
 pub(crate) fn decode_share(
     layout: &Layout,
     seat: Seat,
@@ -322,7 +328,7 @@ pub(crate) fn decode_share(
         randomness.expand_share(layout, words);
         return Ok(());
     }
-    let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+    let (witness, hidden) = words[..layout.hidden.end].split_at_mut(layout.hidden.start);
     let (explicit, expanded) =
         hidden.split_at_mut(layout.get_hidden_section().get_explicit_word_count(seat));
     if !expanded.is_empty() {

@@ -8,14 +8,14 @@ use crate::CompiledPolicy;
 use crate::layout::{BIT_COUNT, DIGIT_BITS, LIMB_BITS, Layout, split_limbs};
 use crate::policy::{KeyWords, multiply_by_root};
 
-/// Returns the screening keys of a record, given the result of [`Policy::pad_screening_keys`].
+/// The result of [`Policy::pad_screening_keys`].
+pub(crate) type PaddedKeys = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
+
+/// Returns the screening keys of a record.
 ///
 /// The proof needs distinct fingerprints. A key that repeats an earlier one, as padding does, is therefore replaced
 /// with an unlisted key in the bucket of [`ScreeningKey::PADDING`], with the least unused fingerprint.
-fn list_record_keys(
-    policy: &Policy,
-    padded_keys: &[ScreeningKey],
-) -> ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT> {
+fn list_record_keys(policy: &Policy, padded_keys: &[ScreeningKey]) -> PaddedKeys {
     let mut replacements = (1..)
         .map(|fingerprint| ScreeningKey { fingerprint, ..ScreeningKey::PADDING })
         .filter(|&key| padded_keys.iter().all(|it| it.fingerprint != key.fingerprint))
@@ -32,11 +32,11 @@ pub(crate) fn write_witness(
     policy: &CompiledPolicy,
     layout: &Layout,
     payment: &Payment,
+    padded_keys: &[ScreeningKey],
     limit: u64,
     words: &mut [Element],
 ) {
-    let keys = policy.policy().pad_screening_keys(payment, layout.key_count);
-    let keys = list_record_keys(policy.policy(), &keys);
+    let keys = list_record_keys(policy.policy(), padded_keys);
     write_common_words(policy, layout, payment, &keys, limit, words);
     write_one_hots(&keys, DIGIT_BITS, &mut words[layout.one_hots.clone()]);
     write_separation(layout, words);

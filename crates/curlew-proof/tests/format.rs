@@ -107,9 +107,9 @@ fn commitment_leaf_and_shares_are_stable() {
     assert_eq!(
         [commitment, get_proof_leaf(&dealing), shares].map(|digest| digest.to_string()),
         [
-            "4d845fe6abbbf4054bb20d3208647c6cb86bfc6cba99be2710cb5a886c585ad8",
-            "4fd97aeb4ea21c8667c8dbf97cdbdd8fae332947692ca4dd4f75682bcd75a989",
-            "fdc3ceace54adcc9d6aaa750de2de4783308525f8aac55e7aaaac1400194d971"
+            "c6add6e35e3db001d31d55927b145dd9146cdad37728ee78f4d68e60d5af7094",
+            "fab298766421e4c0b12f8f54f34a69f52ddf0c213745f135119b67ea7ab11f57",
+            "a416802eea53ae5f9b0a6a4e87c8e6150eedd7027d3bb67aad0eef177e5c0168"
         ]
     );
 }

@@ -155,10 +155,10 @@ fn share_is_rejected_under_another_statement_or_seat() {
         verify(|s| (s.first_position, s.seats[0].position) = (1, 1)),
         Some(ShareError::WrongHint)
     );
-    assert_eq!(verify(|s| s.member = MemberId(4)), Some(ShareError::WrongHint));
+    assert_eq!(verify(|s| s.member = MemberId(4)), Some(ShareError::Inconsistent));
     assert_eq!(
         verify(|s| s.seats[0].terms.settlement_date = SettlementDate(1)),
-        Some(ShareError::WrongHint)
+        Some(ShareError::Inconsistent)
     );
     assert!(matches!(
         verify(|s| s.seats[0].terms.size_class = SizeClass::Six),

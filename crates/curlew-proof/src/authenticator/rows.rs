@@ -154,7 +154,9 @@ pub(crate) type TagRow = [SparseSums; 3];
 /// gives that word's coefficients.
 pub(crate) fn list_tag_rows(layout: &Layout, kind: TransactionKind) -> Vec<TagRow> {
     let (mut rows, mut words) = (Vec::new(), vec![Element::ZERO; layout.word_count()]);
-    for word_index in (0..layout.retained.flow.end).chain(layout.hidden.start..layout.masks.start) {
+    for word_index in
+        (0..layout.retained.flow.end).chain(layout.hidden.start..layout.tag_intermediates.end)
+    {
         words[word_index] = Element::ONE;
         let intermediates = words[layout.tag_intermediates.clone()].iter();
         let recorder =

@@ -43,7 +43,7 @@ pub(crate) fn create_seat_openings(
         output.copy_from_slice(&seats[seat.index()].get_fixed_words()[start..]);
     };
     let mut bytes = Default::default();
-    share_section(HIDDEN_SECTION, &mut hidden[..], expand, &mut bytes);
+    share_section(HIDDEN_SECTION, &mut hidden[..], expand, |_| (), &mut bytes);
     std::array::from_fn(|index| SeatOpening {
         witness_key: seats[index].get_witness_key(),
         hidden_digest: hash_hidden_share(&keys[index], &bytes[index]),

@@ -29,7 +29,9 @@ pub(crate) fn encode_payment(
     let sizes = FormatSizes {
         separation: key_count * (key_count - 1),
         one_hots: 28 * key_count,
+        mask_product: 0,
         masks: 42 + 8 * key_count,
+        messages: 0,
     };
     let layout =
         Layout::from_sizes(key_count, rules.member_count(), rules.largest_bucket_size(), sizes);
@@ -63,7 +65,8 @@ pub(crate) fn create_seat_openings(
     version: OpeningVersion,
 ) -> Result<[SeatOpening; COMMITTEE_SIZE], CommitError> {
     let (terms, layout, mut words) = encode_payment(policy, payment)?;
-    let randomness = DealerRandomness::new(policy, payment, &terms, seed);
+    let padded_keys = policy.policy().pad_screening_keys(payment, layout.key_count);
+    let randomness = DealerRandomness::new(policy, payment, &terms, &padded_keys, seed);
     write_authenticators(&layout, terms.kind, randomness.get_tag_keys(group_key), &mut words);
     if version == OpeningVersion::One {
         return Ok(opening_v1::create_seat_openings(&layout, &words, &randomness));

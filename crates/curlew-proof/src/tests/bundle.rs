@@ -1,6 +1,6 @@
 //! Bundles of several proofs: their shared challenges.
 
-use curlew_crypto::{Digest, Element, Seat};
+use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{
     Currency, LimitRow, MemberId, Outcome, Payment, Policy, SettlementDate, SizeClass,
 };
@@ -11,8 +11,10 @@ use super::common::{
 };
 use crate::byzantine::{Fault, commit_with_fault};
 use crate::layout::{CLAIM_COUNT, get_message_count, is_seeded};
-use crate::step_tree::StepTree;
-use crate::transcript::{BundleTranscript, MAX_STEP_COUNT, StepHashes, Transcript, get_step_count};
+use crate::step_tree::{StepTree, get_seat_node};
+use crate::transcript::{
+    BundleTranscript, MAX_STEP_COUNT, get_step_count, hash_claims, list_step_lengths,
+};
 use crate::{
     BUNDLE_SIZE, Dealing, HeldSeat, ShareError, Statement, VerifiedShare, prove_bundle,
     verify_bundle,
@@ -91,10 +93,21 @@ fn step_count_outside_that_of_the_proof_and_the_maximum_is_rejected() {
     let mut network = Network::new(5, 100);
     let (payment, seat) = (network.draw_payment(12), Seat::ALL[4]);
     let committed = network.commit(&payment);
-    let mut bytes = encode_share(&network.prove(committed), seat);
+    let bytes = encode_share(&network.prove(committed), seat);
     let (statement, minimum) = (network.get_statement(&payment, seat), get_step_count(12));
     for step_count in 0..=u8::MAX {
-        bytes[0] = step_count;
+        // The hashes of the 3 other leaves follow the hint.
+        let nodes = bytes[123..][..3 * 16 * minimum].chunks(16 * minimum);
+        let nodes = nodes.flat_map(|hashes| {
+            hashes.iter().chain([0].iter().cycle()).take(16 * usize::from(step_count))
+        });
+        let bytes = [
+            &[step_count],
+            &bytes[1..123],
+            &Vec::from_iter(nodes.copied()),
+            &bytes[123 + 3 * 16 * minimum..],
+        ]
+        .concat();
         let expected = match usize::from(step_count) {
             actual if actual == minimum => None,
             actual if (minimum..=MAX_STEP_COUNT).contains(&actual) => Some(ShareError::WrongHint),
@@ -135,31 +148,42 @@ fn verifier_of_any_seats_has_the_leaves_of_the_dealer() {
 fn each_challenge_depends_on_exactly_the_earlier_messages_of_every_proof() {
     const STEP_COUNT: usize = get_step_count(2);
     let mut network = Network::new(4, 0);
-    let step_lengths: [_; STEP_COUNT] = [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 6, 6, 5];
+    let step_lengths: [_; STEP_COUNT] = [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 6, 6, 6];
     let steps = step_lengths.into_iter().enumerate().flat_map(|(step, length)| vec![step; length]);
     let steps: Vec<_> = steps.collect();
     assert_eq!(steps.len(), get_message_count(2) + CLAIM_COUNT);
-    for size in [5, 20] {
+    assert!(list_step_lengths(2).chain([CLAIM_COUNT]).eq(step_lengths));
+    for size in [1, 5, 20] {
         let payments = draw_payments(&mut network, size);
         let tree = StepTree::new(&network.draw_statements(&payments)[0].committees);
         let rows = &network.block.rows;
-        let hash_proof = |proof: usize, changed_index: Option<usize>| -> StepHashes {
-            let is_changed = |index| Element::from(Some(index) == changed_index).into();
-            let mut transcript = Transcript::new(rows, &Digest([0; 32]), proof as u64);
-            transcript.append_steps(2, &Vec::from_iter((0..steps.len()).map(is_changed)));
-            transcript.get_step_hashes()
+        let add_step = |transcript: &mut BundleTranscript,
+                        node: usize,
+                        step,
+                        changed_index: Option<usize>| {
+            let indices = (0..steps.len()).filter(|&index| steps[index] == step);
+            let values: Vec<Extension> =
+                indices.map(|it| Element::from(Some(it) == changed_index).into()).collect();
+            if step < STEP_COUNT - 1 {
+                return transcript.add_shares(node, step, &Secret::from([node as u8; 32]), &values);
+            }
+            let digest = hash_claims(rows, &Digest([0; 32]), 0, &values.try_into().unwrap());
+            transcript.add_claims(node, step, digest);
         };
-        let proofs: Vec<_> = (0..size).map(|proof| hash_proof(proof, None)).collect();
         let mut dealer = BundleTranscript::new(rows, &tree, 0, STEP_COUNT);
-        let original: [_; STEP_COUNT] =
-            std::array::from_fn(|step| dealer.draw_challenge(proofs.iter().map(|it| it[step])));
+        let original: [_; STEP_COUNT] = std::array::from_fn(|step| {
+            (0..tree.list_inner_nodes().start)
+                .for_each(|node| add_step(&mut dealer, node, step, None));
+            dealer.draw_challenge()
+        });
         let explicit_seats = Seat::ALL.into_iter().filter(|&seat| !is_seeded(seat));
         for (proof, seat) in explicit_seats.flat_map(|seat| (0..size).map(move |it| (it, seat))) {
             let selection = tree.select_nodes([(proof, seat)].into_iter());
             for (index, &step) in steps.iter().enumerate() {
                 let mut verifier = BundleTranscript::new(rows, &tree, 0, STEP_COUNT);
                 selection.received.iter().for_each(|&it| verifier.nodes[it] = dealer.nodes[it]);
-                verifier.nodes[proof] = hash_proof(proof, Some(index));
+                let node = get_seat_node(proof, seat);
+                (0..STEP_COUNT).for_each(|step| add_step(&mut verifier, node, step, Some(index)));
                 let changed = verifier.draw_challenges(&selection.computed);
                 let differences = changed.iter().zip(&original).map(|(left, right)| left != right);
                 assert!(

@@ -83,7 +83,7 @@ fn count_violated_rows(
     authenticate_forgery(forge)(layout, words);
     let values = compute_quotient_values(&circuit, table, words);
     let values = Extension::as_words(&values);
-    words[layout.masks.start..][..values.len()].copy_from_slice(values);
+    words[layout.messages.start..][..values.len()].copy_from_slice(values);
     let errors = list_row_errors(&circuit, table, words);
     errors.iter().filter(|&&error| error != Extension::ZERO).count()
 }
@@ -336,7 +336,7 @@ fn quotient_value_that_cancels_under_the_row_weights_is_ill_formed() {
     let (layout, mut words) = (circuit.layout, committed.words.clone());
     let mut values = compute_quotient_values(&circuit, &network.block.bucket_values, &words);
     values[0] += shift;
-    words[layout.masks.start..][..4].copy_from_slice(Extension::as_words(&values));
+    words[layout.messages.start..][..4].copy_from_slice(Extension::as_words(&values));
     let errors = list_row_errors(&circuit, &network.block.bucket_values, &words);
     assert_eq!(dot(&errors, row_weights), Extension::ZERO, "the errors cancel without lambda");
     let dealing =

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
+use curlew_crypto::sharing::{compute_lagrange_weights, evaluate_at_seat, extrapolate};
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret, packing};
 use curlew_rules::{MemberId, Payment};
 
@@ -13,19 +13,20 @@ use crate::circuit::Circuit;
 use crate::commitment::{encode_payment, share_witness};
 use crate::hidden::SeatRandomness;
 use crate::layout::{CLAIM_COUNT, Layout, ROUND_COUNT, get_digit, get_message_count};
+use crate::messages::MessageWriter;
 use crate::opening::SeatOpening;
 use crate::point::list_point_weights;
-use crate::prover::{MessageWriter, send_messages};
-use crate::query::{AnswerWeights, ProofSummary, compute_consistency_value};
+use crate::prover::send_messages;
+use crate::query::{AnswerWeights, Query, compute_consistency_value};
 use crate::share_tree::hash_share;
-use crate::step_tree::StepTree;
-use crate::transcript::{BundleTranscript, Transcript, get_step_count};
+use crate::step_tree::{StepTree, get_seat_node};
+use crate::transcript::{BundleTranscript, StepHashes, get_step_count};
 use crate::verifier::decode_share;
 use crate::witness::write_witness;
 
 fn expand_share(layout: &Layout, committed: &CommittedPayment, seat: Seat) -> Vec<Element> {
     let share = &committed.shares[seat.index()];
-    let mut words = vec![Element::ZERO; layout.word_count()];
+    let mut words = vec![Element::ZERO; layout.hidden.end];
     let (randomness, sections) = (SeatRandomness::new(&share.key), share.split_bytes(layout, seat));
     decode_share(layout, seat, &randomness, sections.into(), &mut words).unwrap();
     words
@@ -48,7 +49,7 @@ fn any_three_shares_are_consistent_with_any_secret() {
             let get_known_part = |index: usize| -> Element {
                 [a, b, c].iter().zip(weights).map(|(seat, w)| shares[seat.index()][index] * w).sum()
             };
-            (0..secret.len())
+            (0..layout.hidden.end)
                 .map(|index| (secret[index] - get_known_part(index)) * inverse)
                 .collect()
         };
@@ -79,7 +80,14 @@ fn three_holders_confirm_a_guess_only_without_the_share_salt() {
     let predict_fourth_share = |amount: u64| {
         let mut guess = vec![Element::ZERO; layout.word_count()];
         let guessed_payment = Payment { amount, ..payment.clone() };
-        write_witness(&network.policy, layout, &guessed_payment, limit, &mut guess);
+        write_witness(
+            &network.policy,
+            layout,
+            &guessed_payment,
+            &payment.screening_keys,
+            limit,
+            &mut guess,
+        );
         let mut words = vec![Element::ZERO; layout.hidden.start];
         extrapolate([&guess, &first, &second, &third], &mut words);
         let mut bytes = Vec::new();
@@ -151,7 +159,7 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     let expected = Ok((committed.terms, committed.commitment));
     assert_eq!(opening.compute_commitment(&network.policy, &payment), expected);
 
-    let mut known = encode_payment(&network.policy, &payment).unwrap().1;
+    let mut known = encode_payment(&network.policy, &payment).unwrap().2;
     let keys = opening.seats.each_ref().map(|seat| seat.witness_key.clone());
     share_witness(layout, layout.get_witness_section(), &keys, &mut known);
     assert_eq!(known[..layout.hidden.start], committed.words[..layout.hidden.start]);
@@ -164,6 +172,9 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     for seat in Seat::ALL {
         let share = expand_share(layout, &committed, seat);
         let is_derivable = |word: &Element| derivable.contains(&word.value());
+        let mut pads = vec![Element::ZERO; layout.messages.len()];
+        SeatRandomness::new(&committed.shares[seat.index()].key).expand_messages(&mut pads);
+        assert!(!pads.iter().any(|word| is_derivable(word) || share.contains(word)), "{seat:?}");
         for range in [&layout.hidden, &layout.tag_intermediates, &layout.masks] {
             assert!(!share[range.clone()].iter().any(is_derivable), "seat {seat:?}");
         }
@@ -181,54 +192,106 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     assert_eq!(compute_consistency_value(&circuit, &other), actual);
 }
 
-/// Each published value is its own mask, which is uniform given any 3 shares, times a non-zero
-/// public factor, plus a function of the other words.
+/// Returns the writer, the query and the step hashes of a bundle that has only `committed`.
+pub(super) fn send_proof<'a>(
+    network: &Network,
+    circuit: &'a Circuit<'a>,
+    committed: &'a mut CommittedPayment,
+) -> (MessageWriter<'a>, Query, Vec<StepHashes>) {
+    let (tree, step_count) = (StepTree::new(&[HOLDERS]), get_step_count(circuit.layout.key_count));
+    let mut transcript = BundleTranscript::new(circuit.challenges, &tree, 0, step_count);
+    let mut writers = [MessageWriter::new(circuit, committed, 0, 0)];
+    let query = send_messages(&network.block.bucket_values, &mut transcript, &mut writers, &());
+    let [writer] = writers;
+    (writer, query, transcript.nodes)
+}
+
+/// The shares of the seats 1 to 3 are uniform, so any 3 shares of such a cubic are.
 #[test]
-fn each_message_and_claim_has_its_own_mask() {
+fn each_message_is_on_a_cubic_with_the_expansions_of_three_keys() {
     let mut network = Network::new(40, 5_000);
     for key_count in [2, 12] {
         let payment = network.draw_payment(key_count);
         let mut committed = network.commit(&payment);
-        let (rows, table) = (&network.block.rows, &network.block.bucket_values);
-        let circuit = Circuit::new(rows, payment.member, &committed.terms).unwrap();
-        let mask_range = circuit.layout.masks.clone();
-        let masks = Extension::from_words(&committed.words[mask_range.clone()]).to_vec();
-        let transcript = Transcript::new(rows, &committed.commitment, 0);
-        let mut writers = [MessageWriter::new(&circuit, transcript, &mut committed.words)];
-        let step_count = get_step_count(key_count);
-        let tree = StepTree::new(&[HOLDERS]);
-        let mut transcript = BundleTranscript::new(rows, &tree, 0, step_count);
-        let query = send_messages(table, &mut transcript, &mut writers, &());
-        let [writer] = writers;
-        assert_eq!(writer.messages.len(), masks.len());
-        let plaintexts = Extension::from_words(&writer.words[mask_range]);
-        let message_count = get_message_count(key_count);
-        for index in 0..message_count {
-            assert_eq!(writer.messages[index] + masks[index], plaintexts[index], "message {index}");
+        let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
+        let (writer, ..) = send_proof(&network, &circuit, &mut committed);
+        let range = circuit.layout.messages.clone();
+        let pads = writer.payment.generators.each_ref().map(|generator| {
+            let mut words = vec![Element::ZERO; range.len()];
+            generator.expand_messages(&mut words);
+            words
+        });
+        let distinct: HashSet<_> = pads.iter().flatten().map(|word| word.value()).collect();
+        assert_eq!(distinct.len(), 3 * range.len());
+        let points = [&writer.payment.words[range], &pads[0], &pads[1], &pads[2]];
+        for index in 0..get_message_count(key_count) {
+            let cubic = points.map(|words| Extension::from_words(words)[index]);
+            for seat in Seat::ALL {
+                let expected = evaluate_at_seat(&cubic, seat);
+                assert_eq!(writer.get_seat_values(seat)[index], expected, "message {index}");
+            }
         }
-        let point = &query.challenges[1 + ROUND_COUNT..step_count - 1];
-        let (weights, digit_values) =
-            (list_point_weights(key_count + 2, point), query.compute_digit_values());
+    }
+}
+
+/// With a guess of a message, 3 holders know a fourth share of it. A receiver also has the opening, and the
+/// holders have every answer.
+#[test]
+fn three_holders_confirm_a_guessed_message_only_with_the_key_of_the_fourth_seat() {
+    let mut network = Network::new(40, 5_000);
+    let (payment, seat) = (network.draw_payment(2), Seat::ALL[3]);
+    let mut committed = network.commit(&payment);
+    let (opening, salt) = (committed.create_opening(), committed.answer_salts[seat.index()]);
+    let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
+    let (writer, _, nodes) = send_proof(&network, &circuit, &mut committed);
+    let is_confirmed = |key: &Secret| {
+        let (tree, node) = (StepTree::new(&[HOLDERS]), get_seat_node(0, seat));
+        let mut transcript = BundleTranscript::new(circuit.challenges, &tree, 0, 1);
+        transcript.add_shares(node, 0, key, &writer.get_seat_values(seat)[..2]);
+        transcript.draw_challenge();
+        transcript.nodes[node][0] == nodes[node][0]
+    };
+    assert!(is_confirmed(&writer.payment.shares[seat.index()].key));
+    let opening = opening.to_bytes();
+    let own_keys = writer.payment.shares[..3].iter().map(|share| *share.key.expose());
+    let others = [[0; 32], [salt, [0; 16]].concat().try_into().unwrap()];
+    let known = opening.as_chunks().0.iter().copied().chain(own_keys).chain(others);
+    assert!(!known.map(Secret::from).any(|key| is_confirmed(&key)));
+}
+
+/// Each claim is its own mask, which is uniform given any 3 shares, times a non-zero public factor, plus a
+/// function of the other words.
+#[test]
+fn each_claim_has_its_own_mask() {
+    let mut network = Network::new(40, 5_000);
+    for key_count in [2, 12] {
+        let payment = network.draw_payment(key_count);
+        let mut committed = network.commit(&payment);
+        let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
+        let (writer, query, _) = send_proof(&network, &circuit, &mut committed);
+        let (words, claims) = (&writer.payment.words, writer.get_claims());
+        let masks = circuit.layout.get_masks(words);
+        let point = &query.challenges[1 + ROUND_COUNT..get_step_count(key_count) - 1];
+        let weights = list_point_weights(key_count + 2, point, Extension::ONE);
         let (row_weight, mask_weight) = (weights[key_count], weights[key_count + 1]);
         assert_ne!(mask_weight, Extension::ZERO);
-        // The first claim also has the left factors, so only the check below covers it.
-        for claim in 1..CLAIM_COUNT {
+        // The first 2 claims also have the factors of the rows, so only the check below covers them.
+        let digit_values = query.compute_digit_values();
+        for claim in 2..CLAIM_COUNT {
             let terms = payment.screening_keys.iter().zip(&weights).map(|(key, &weight)| {
-                weight * digit_values[claim + 1][get_digit(key.bucket.into(), claim + 1)]
+                weight * digit_values[claim][get_digit(key.bucket.into(), claim)]
             });
-            let (index, value) = (message_count + claim, row_weight + terms.sum());
-            assert_eq!(writer.messages[index], value + mask_weight * masks[index], "claim {claim}");
+            let expected = row_weight + terms.sum() + mask_weight * masks[claim];
+            assert_eq!(claims[claim], expected, "claim {claim}");
         }
         // The answer's check of each claim is zero for an honest dealer, and has that claim's mask in it.
-        let claims = &writer.messages[message_count..];
-        let summary = ProofSummary::new(writer.transcript.digest(), claims);
         let answer_weights = AnswerWeights::new(&circuit, &query);
-        let original = answer_weights.combine_words(&circuit, writer.words, &summary);
+        let original = answer_weights.combine_words(&circuit, words);
         for claim in 0..CLAIM_COUNT {
-            let (mut words, mut shifts) = (writer.words.to_vec(), [Extension::ZERO; CLAIM_COUNT]);
-            words[circuit.layout.masks.start + 2 * (message_count + claim)] += Element::ONE;
+            let (mut words, mut shifts) = (words.to_vec(), [Extension::ZERO; CLAIM_COUNT]);
+            words[circuit.layout.masks.start + 2 * claim] += Element::ONE;
             shifts[claim] = mask_weight;
-            let changed = answer_weights.combine_words(&circuit, &words, &summary);
+            let changed = answer_weights.combine_words(&circuit, &words);
             assert_eq!(changed - original, answer_weights.combine_claims(&shifts), "claim {claim}");
         }
     }
