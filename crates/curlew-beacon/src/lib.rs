@@ -11,7 +11,9 @@ mod signature;
 mod simulation;
 
 pub use certificate::{BeaconKeyCertificate, KeyAttestation, get_fault_tolerance};
-pub use shares::{BeaconShare, ShareCombiner, SharePoint, ShareSigner, interpolate_signature};
+pub use shares::{
+    BeaconShare, DividedShare, ShareCombiner, SharePoint, ShareSigner, interpolate_signature,
+};
 pub use signature::{
     BeaconKey, BeaconSignature, BeaconVerifier, CIPHERSUITE, compute_signed_message,
 };

@@ -18,18 +18,43 @@ use crate::{BeaconSignature, get_fault_tolerance};
 
 /// The order of G1, in hexadecimal.
 const GROUP_ORDER: &[u8] = b"73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
+/// The factors of the curve's cofactor below 10,177, which is above every node count.
+const SMALL_COFACTOR: u32 = 3 * 11 * 11;
 /// The most polynomials that one call of [`ShareCombiner::combine_shares`] tries.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// One ledger node's share of the signature over a finalized block's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BeaconShare {
+pub struct BeaconShare<P = BeaconSignature> {
     /// The block's height.
     pub height: u64,
     /// The key share that signed.
     pub signer: ShareSigner,
     /// The signature by that key share.
-    pub point: BeaconSignature,
+    pub point: P,
+}
+
+curlew_crypto::byte_array!(
+    /// An uncompressed share, divided by every denominator that an interpolation can have. Its recipients then
+    /// need no square root, no subgroup check and no multiplication by a full scalar.
+    DividedShare,
+    96
+);
+
+impl BeaconShare {
+    /// Returns the divided form of this node's own share. That of an invalid point is invalid.
+    pub fn divide(self) -> BeaconShare<DividedShare> {
+        let Self { height, signer, point } = self;
+        let quotient = AffinePoint::uncompress(&point.0)
+            .map(|point| divide_point(point, &compute_common_divisor(signer.node_count)));
+        let point = DividedShare(quotient.map_or([0; _], |it| it.to_public_key().serialize()));
+        BeaconShare { height, signer, point }
+    }
+}
+
+/// Returns the divisor of a [`DividedShare`]. Each Lagrange denominator divides (`node_count` - 1)!.
+fn compute_common_divisor(node_count: usize) -> BigInt {
+    (1..node_count).fold(SMALL_COFACTOR.into(), |product: BigInt, factor| product * factor)
 }
 
 /// Identifies one share of the ledger's key.
@@ -52,6 +77,11 @@ impl SharePoint {
     pub fn decompress(share: &BeaconSignature) -> Option<Self> {
         Some(Self(Point::from_public_key(&AffinePoint::uncompress(&share.0).ok()?)))
     }
+
+    /// Returns `None` unless `share` encodes a point of the curve.
+    pub fn from_divided(share: &DividedShare) -> Option<Self> {
+        Some(Self(Point::from_public_key(&AffinePoint::deserialize(&share.0).ok()?)))
+    }
 }
 
 /// Combines the shares of one epoch, and learns which nodes send wrong ones.
@@ -72,6 +102,31 @@ impl ShareCombiner {
         node_count: usize,
         shares: &BTreeMap<usize, SharePoint>,
     ) -> Option<BeaconSignature> {
+        self.recover_signature(node_count, shares, recover_constant_term)
+    }
+
+    /// [`Self::combine_shares`] for the points of [`DividedShare`]s.
+    ///
+    /// The components of the shares whose order is a prime above `node_count` lie on one polynomial too, which is 0
+    /// at f + 1 honest nodes. The multiplication by [`SMALL_COFACTOR`] removes the other components outside G1.
+    pub fn combine_divided_shares(
+        &mut self,
+        node_count: usize,
+        shares: &BTreeMap<usize, SharePoint>,
+    ) -> Option<BeaconSignature> {
+        self.recover_signature(node_count, shares, |basis| {
+            let (sum, denominator) = interpolate_points(basis, 0);
+            let factor = compute_common_divisor(node_count) / denominator;
+            Some(compress_point(sum_multiples(&[(factor, sum)])))
+        })
+    }
+
+    fn recover_signature(
+        &mut self,
+        node_count: usize,
+        shares: &BTreeMap<usize, SharePoint>,
+        recover_from_basis: impl Fn(&[(usize, Point)]) -> Option<BeaconSignature>,
+    ) -> Option<BeaconSignature> {
         let degree = get_fault_tolerance(node_count);
         let max_mismatch_count = shares.len().checked_sub(2 * degree + 1)?;
         let mut shares: Vec<_> = shares.iter().map(|(&index, share)| (index, share.0)).collect();
@@ -79,14 +134,15 @@ impl ShareCombiner {
             self.sort_shares(&mut shares);
             let (basis, others) = shares.split_at(degree + 1);
             let mismatches = others.iter().filter(|(index, share)| {
-                let (sum, denominator) = interpolate_points(basis, index + 1);
-                blst_p1::from(sum) != blst_p1::from(sum_multiples(&[(denominator, *share)]))
+                let (mut terms, denominator) = list_terms(basis, index + 1);
+                terms.push((-denominator, *share));
+                blst_p1::from(sum_multiples(&terms)) != blst_p1::default()
             });
             let mismatches: Vec<_> = mismatches.take(max_mismatch_count + 1).collect();
             if mismatches.len() > max_mismatch_count {
                 return None;
             }
-            let signature = recover_constant_term(basis)?;
+            let signature = recover_from_basis(basis)?;
             for &(index, _) in mismatches {
                 *self.mismatch_counts.entry(index).or_default() += 1;
             }
@@ -112,14 +168,24 @@ pub fn interpolate_signature(shares: &[(usize, BeaconSignature)]) -> Option<Beac
     recover_constant_term(&points.collect::<Option<Vec<_>>>()?)
 }
 
+/// Returns `None` unless the result is in G1. A component of small order can cancel in every comparison
+/// of shares, and would give a second beacon for the block.
 fn recover_constant_term(basis: &[(usize, Point)]) -> Option<BeaconSignature> {
     let (sum, denominator) = interpolate_points(basis, 0);
-    divide_point(sum, &denominator)
+    let sum = sum.to_public_key();
+    sum.validate().ok()?;
+    Some(compress_point(divide_point(sum, &denominator)))
 }
 
-/// Returns the value at `x` of the polynomial through `basis`, as a point and its denominator. Over
-/// a common denominator, the Lagrange coefficients are small integers instead of 255-bit scalars.
+/// Returns the value at `x` of the polynomial through `basis`, as a point and its denominator.
 fn interpolate_points(basis: &[(usize, Point)], x: usize) -> (Point, BigInt) {
+    let (terms, denominator) = list_terms(basis, x);
+    (sum_multiples(&terms), denominator)
+}
+
+/// Returns each point of `basis` with its Lagrange coefficient at `x`, and their common denominator. Over
+/// that, the coefficients are small integers instead of 255-bit scalars.
+fn list_terms(basis: &[(usize, Point)], x: usize) -> (Vec<(BigInt, Point)>, BigInt) {
     let multiply_differences = |own_index: usize, x: usize| -> BigInt {
         let others = basis.iter().filter(|&&(index, _)| index != own_index);
         others.map(|&(index, _)| x as i64 - (index as i64 + 1)).product()
@@ -129,7 +195,12 @@ fn interpolate_points(basis: &[(usize, Point)], x: usize) -> (Point, BigInt) {
     let terms = basis.iter().map(|&(index, point)| {
         (multiply_differences(index, x) * &common / get_denominator(index), point)
     });
-    (sum_multiples(&terms.collect::<Vec<_>>()), common)
+    let terms: Vec<_> = terms.collect();
+    let divisor = terms.iter().fold(common.clone(), |gcd, term| gcd.gcd(&term.0));
+    (
+        terms.into_iter().map(|(factor, point)| (factor / &divisor, point)).collect(),
+        common / divisor,
+    )
 }
 
 /// Double-and-add, which unlike `blst`'s multiplication is also correct outside G1.
@@ -148,15 +219,13 @@ pub(crate) fn sum_multiples(terms: &[(BigInt, Point)]) -> Point {
     sum
 }
 
-/// Returns `None` unless `point` is in G1. A component of small order can cancel in every comparison
-/// of shares, and would give a second beacon for the block.
-fn divide_point(point: Point, divisor: &BigInt) -> Option<BeaconSignature> {
-    let point = point.to_public_key();
-    point.validate().ok()?;
+/// `point` is in G1, and `divisor` is a product of small integers.
+fn divide_point(point: AffinePoint, divisor: &BigInt) -> Point {
     let order = BigInt::parse_bytes(GROUP_ORDER, 16).expect("the order is hexadecimal");
-    let (_, mut inverse) = divisor.modinv(&order)?.to_bytes_le();
+    let (_, mut inverse) =
+        divisor.modinv(&order).expect("the order is a large prime").to_bytes_le();
     inverse.resize(32, 0);
-    Some(compress_point([point].mult(&inverse, 255)))
+    [point].mult(&inverse, 255)
 }
 
 pub(crate) fn compress_point(point: Point) -> BeaconSignature {

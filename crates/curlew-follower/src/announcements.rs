@@ -72,7 +72,7 @@ impl Announcements {
             let has_result = (1..=MAX_ANNOUNCED_RESULT_BYTES).contains(&result.len())
                 && hash_stored_result(result) == result_hash;
             let result = has_result.then(|| Bytes::copy_from_slice(result));
-            let point = SharePoint::decompress(&share.point);
+            let point = SharePoint::from_divided(&share.point);
             ReceivedShare { sender, point, result_hash, result }
         });
     }
@@ -88,7 +88,7 @@ impl Announcements {
         results.into_iter().find_map(|(result_hash, (result, sender))| {
             let shares = block.shares.iter().filter(|(_, share)| share.result_hash == result_hash);
             let points = shares.filter_map(|(&index, share)| Some((index, share.point?))).collect();
-            Some((result, sender, self.combiner.combine_shares(self.node_count, &points)?))
+            Some((result, sender, self.combiner.combine_divided_shares(self.node_count, &points)?))
         })
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use curlew_beacon::BeaconShare;
+use curlew_beacon::{BeaconShare, DividedShare};
 use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub const MAX_ANNOUNCED_RESULT_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Announcement<'a> {
     /// The sender's share of the block's signature.
-    pub share: BeaconShare,
+    pub share: BeaconShare<DividedShare>,
     /// The hash of the stored form of the result that `share` signs.
     pub result_hash: Digest,
     /// That stored form if the recipient has a subscription at the sender, and otherwise empty.
@@ -32,7 +32,7 @@ pub struct Announcement<'a> {
 impl<'a> Announcement<'a> {
     /// Creates the announcement for a subscriber.
     pub fn new(share: BeaconShare, result: &'a [u8]) -> Self {
-        Self { share, result_hash: hash_stored_result(result), result }
+        Self { share: share.divide(), result_hash: hash_stored_result(result), result }
     }
 }
 
