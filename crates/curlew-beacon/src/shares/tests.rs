@@ -125,7 +125,7 @@ fn divided_share_with_a_component_outside_the_group_gives_no_second_beacon() {
     curve_order *= cofactor;
     for prime_power in prime_powers {
         let offset = find_multiple(&curve_order / &prime_power);
-        for node_count in [4, 7, 12] {
+        for node_count in [4, 7, 12, 32] {
             let (signature, shares) = create_shares(node_count, 0..node_count);
             let shares = divide_shares(node_count, shares);
             for (wrong_index, omitted_count) in (0..node_count).flat_map(|it| [(it, 0), (it, 1)]) {
@@ -137,8 +137,8 @@ fn divided_share_with_a_component_outside_the_group_gives_no_second_beacon() {
                 });
                 add_polynomial(&mut shares, offset, |x| (x == wrong_index as i64 + 1).into());
                 let mut combiner = ShareCombiner::default();
-                for actual in
-                    (0..8).filter_map(|_| combiner.combine_divided_shares(node_count, &shares))
+                for actual in (0..96 / node_count)
+                    .filter_map(|_| combiner.combine_divided_shares(node_count, &shares))
                 {
                     assert_eq!(
                         actual, signature,
@@ -147,6 +147,20 @@ fn divided_share_with_a_component_outside_the_group_gives_no_second_beacon() {
                 }
             }
         }
+    }
+}
+
+/// Such components are on a polynomial, so only the final multiplication removes them.
+#[test]
+fn equal_components_of_order_3_or_11_in_all_divided_shares_change_nothing() {
+    let cofactor = BigInt::parse_bytes(b"396c8c005555e1568c00aaab0000aaab", 16).unwrap();
+    let curve_order = BigInt::parse_bytes(GROUP_ORDER, 16).unwrap() * cofactor;
+    for (node_count, prime_power) in [(1, 3), (1, 121), (4, 121), (12, 3), (32, 121)] {
+        let (signature, shares) = create_shares(node_count, 0..node_count);
+        let mut shares = divide_shares(node_count, shares);
+        add_polynomial(&mut shares, find_multiple(&curve_order / prime_power), |_| 1);
+        let actual = ShareCombiner::default().combine_divided_shares(node_count, &shares);
+        assert_eq!(actual, Some(signature), "{node_count} nodes, order {prime_power}");
     }
 }
 

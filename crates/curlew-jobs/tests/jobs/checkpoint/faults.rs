@@ -217,8 +217,11 @@ fn repair_for_a_checkpoint_that_lacks_a_suspect_omits_no_other_auditor_of_its_fi
     // The refresh makes this holder a suspect, and gives its firm's seat to the other auditor.
     let suspect = list_holders(simulation)[0];
     simulation.set_fragment_filter(move |sender, _, _| sender != suspect);
-    simulation.approve_motion(&Motion::Refresh);
-    assert!(run_until(simulation, 60_000, |it| !list_holders(it).contains(&suspect)));
+    // The first refresh can draw it again, because it is no suspect yet.
+    assert!((0..2).any(|_| {
+        simulation.approve_motion(&Motion::Refresh);
+        run_until(simulation, 60_000, |it| !list_holders(it).contains(&suspect))
+    }));
     // Until the other former holders have erased their shares, the list can have a whole firm.
     assert!(run_until(simulation, 60_000, |it| list_holders(it).len() == 7));
     simulation.set_fragment_filter(|_, _, _| true);

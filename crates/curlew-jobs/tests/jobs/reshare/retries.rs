@@ -111,9 +111,12 @@ fn retries_exclude_two_liars_that_make_their_victims_suspects() {
             if let PostBody::Reshare(
                 ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
             ) = &post.body
-                && post.job == JobId(1)
             {
-                stored.blame.accused.iter().for_each(|&id| _ = sender.send((post.auditor, id)));
+                stored
+                    .blame
+                    .accused
+                    .iter()
+                    .for_each(|&id| _ = sender.send((post.auditor, id, post.job)));
             }
             true
         });
@@ -126,8 +129,12 @@ fn retries_exclude_two_liars_that_make_their_victims_suspects() {
         for (index, commit) in commits[1..].iter().enumerate() {
             for liar in liars.iter().filter(|liar| !commit.excluded.contains(liar)) {
                 // Two accusers can be the liars themselves, so the first retry may exclude them instead.
-                let accusers = accusations.iter().filter(|it| it.1 == *liar).map(|it| it.0);
-                assert!(index == 0 && (1..=2).contains(&accusers.clone().count()), "{commit:?}");
+                // Later ones may do so only if no honest auditor has a reason to accuse that liar.
+                let own = accusations.iter().filter(|it| it.1 == *liar);
+                let has_honest_accuser = own.clone().any(|it| !liars.contains(&it.0));
+                assert!(index == 0 || !has_honest_accuser, "{commit:?}");
+                let accusers = own.filter(|it| it.2 == JobId(1)).map(|it| it.0);
+                assert!((1..=2).contains(&accusers.clone().count()), "{commit:?}");
                 assert!(accusers.clone().all(|id| commit.excluded.contains(&id)), "{commit:?}");
             }
         }
