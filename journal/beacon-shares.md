@@ -60,3 +60,23 @@ processor. The medians fall by about 100 ms, which this change does not explain:
 touch, such as `audit_storage`, were also twice as slow in runs 1, 3 and 5.
 
 Without a simulated round trip, one run each gave medians of 75 ms with announcements and 73 ms without.
+
+## Divided shares
+
+The gateways' share of this work is 40 times the nodes', so a node now does the expensive part once. It announces its share
+uncompressed and divided by 363·(n - 1)!. The gateway needs no square root, and multiplies by about 30 bits instead of 255.
+
+It needs no subgroup check either. The cofactor is 3·11²·10177²·859267²·52437899². For a prime above n, the components of the
+2f + 1 points lie on one polynomial that is 0 at f + 1 honest nodes. The factor 363 removes the others. This needs all f equations, since a random combination of them
+passes a component of order 10,177 too often. It also needs plain double-and-add, because `blst` uses an endomorphism that is wrong outside G1.
+
+| µs, medians of 501 in 3 runs | compressed | divided |
+| --- | --- | --- |
+| gateway, 7 of 12 shares | 406; 400; 413 | 128; 125; 129 |
+| ledger node | 0 | 163; 162; 164 |
+
+That is 9 ms for a block with 40 gateways, and nothing with 7. A node that signed with a divided key would pay nothing, but
+every check of the nodes' own exchange would change. Integer combinations of several bases avoid the division without a new format, but keep the other two costs.
+
+I expected a lying node's component of order 3 or 11 to pass without the factor 363. None did, because (n - 1)! already has those primes where they
+matter. The factor stays, since it costs 8 doublings and makes the argument one line.
