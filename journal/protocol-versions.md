@@ -43,5 +43,5 @@ results or jobs of megabytes reach; none was shown to be equivalent. These count
 
 ## Left
 
-About 30 of the ledger's timeouts are still constants, where the function has no access to the network. The block header has no
-digest of the state, and links still need equal wire versions.
+About 30 of the ledger's timeouts are still constants, where the function has no access to the network. [Rolling upgrades](rolling-upgrades.md)
+added the digest of the state, and links between releases.

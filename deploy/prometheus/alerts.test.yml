@@ -48,6 +48,17 @@ tests:
               summary: 'A peer of faulty has another protocol version or genesis. The log names it.'
   - interval: 1m
     input_series:
+      - { series: 'curlew_consensus_diverging_peers{instance="normal"}', values: 0x40 }
+      - { series: 'curlew_consensus_diverging_peers{instance="faulty"}', values: 4x40 }
+    alert_rule_test:
+      - alertname: CurlewReleasesDiverge
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: faulty }
+            exp_annotations:
+              summary: 'Ledger nodes have another result than faulty. `curlew protocol status` names those to roll back.'
+  - interval: 1m
+    input_series:
       - { series: 'curlew_transport_queue_overflows_total{instance="normal"}', values: 3x40 }
       - { series: 'curlew_transport_queue_overflows_total{instance="faulty"}', values: 0+5x40 }
     alert_rule_test:

@@ -32,6 +32,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'A peer of {{ $labels.instance }} has another protocol version or genesis. The log names it.'
+      - alert: CurlewReleasesDiverge
+        expr: curlew_consensus_diverging_peers > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: 'Ledger nodes have another result than {{ $labels.instance }}. `curlew protocol status` names those to roll back.'
       - alert: CurlewSendQueueOverflow
         expr: increase(curlew_transport_queue_overflows_total[5m]) > 0
         for: 10m

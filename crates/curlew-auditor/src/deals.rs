@@ -74,6 +74,12 @@ impl Auditor {
         let result =
             ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));
         if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {
+            #[cfg(feature = "next-protocol")]
+            let mut shares = shares;
+            #[cfg(feature = "next-protocol")]
+            if self.network.protocol_version() >= curlew_messages::ProtocolVersion::V5 {
+                shares.header.roster_version = Some(self.network.roster_id().version);
+            }
             let delay_ms = tracked.finish_stage(now_ms);
             self.statistics.stage_times.record(
                 Stage::Delivery,

@@ -178,6 +178,8 @@ impl ShareSet {
             policy_version: context.policy.id.version,
             proof_root,
             indices: shares.iter().map(|share| share.index).collect(),
+            #[cfg(feature = "next-protocol")]
+            roster_version: None,
         };
         let (outcomes, verdict_votes) = Default::default();
         Ok(Self { header, shares, outcomes, verdict_votes })

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use commonware_runtime::Metrics as _;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
+use curlew_crypto::Digest;
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -29,6 +30,21 @@ impl CertifiedResult {
         let Certification { result, signature, .. } = commit.certification?;
         Some(Self { height, result, signature })
     }
+}
+
+/// A block for which this node has no signature, and other nodes announce another result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dispute {
+    /// The block's height.
+    pub height: u64,
+    /// The digest of this node's result.
+    pub digest: Digest,
+    /// Whether this node has sent its share.
+    pub is_signed: bool,
+    /// Whether 2f + 1 nodes announce one other result.
+    pub is_outvoted: bool,
+    /// The ids of the peers with other results.
+    pub dissenter_ids: Vec<u16>,
 }
 
 /// The condition of one node.
@@ -150,6 +166,11 @@ impl Handle {
         self.node.beacon.get().map(|setup| setup.certificate.clone())
     }
 
+    /// Returns the dispute over the next block, if there is one.
+    pub fn get_dispute(&self) -> Option<Dispute> {
+        self.node.dispute.lock().clone().filter(|it| it.height > *self.node.height.borrow())
+    }
+
     /// Returns the node's condition.
     pub fn get_status(&self) -> Status {
         let (height, is_behind) = (*self.node.height.borrow(), self.node.is_behind());
@@ -176,6 +197,9 @@ impl Handle {
         metrics.is_voting.set(status.is_voting.into());
         metrics.is_behind.set(status.is_behind.into());
         metrics.is_archive_complete.set(status.is_archive_complete.into());
+        metrics
+            .diverging_peers
+            .set(self.get_dispute().map_or(0, |it| it.dissenter_ids.len()) as i64);
         metrics.epoch.set(status.epoch as i64);
         metrics.mempool_entries.set(status.mempool_entry_count as i64);
         let client_count = self.node.scheduler.lock().references.count_unreferenced_clients();

@@ -41,7 +41,9 @@ pub use committee::{MAX_NODE_COUNT, derive_consensus_key, validate_peers};
 pub use config::{Config, Peer};
 pub use curlew_ordering::{EntrySource, SubmitError};
 pub use error::ConsensusError;
-pub use handle::{CertifiedResult, Handle, Status};
+pub use handle::{CertifiedResult, Dispute, Handle, Status};
 pub use inspection::{StoredBlock, StoredOutcome, StoredState};
 pub use startup::run;
-pub use state_machine::{Execution, MAX_RESULT_BYTES, OrderedBlock, RestoreError, StateMachine};
+pub use state_machine::{
+    Execution, MAX_RESULT_BYTES, OrderedBlock, RestoreError, SigningRule, StateMachine,
+};

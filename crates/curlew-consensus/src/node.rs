@@ -21,7 +21,7 @@ use crate::handover::HandoverStore;
 use crate::network::{PeerKey, Senders};
 use crate::ordering::{Progress, Scheduler};
 use crate::storage::{Archive, Commit, SnapshotStore, StoredSnapshot};
-use crate::{Config, ConsensusError, sync};
+use crate::{Config, ConsensusError, Dispute, sync};
 
 const CACHED_COMMIT_COUNT: usize = 64;
 
@@ -31,6 +31,7 @@ pub struct Metrics {
     pub is_voting: Gauge,
     pub is_behind: Gauge,
     pub is_archive_complete: Gauge,
+    pub diverging_peers: Gauge,
     pub mempool_entries: Gauge,
     pub unreferenced_clients: Gauge,
     pub depleted_quotas: Gauge,
@@ -50,6 +51,7 @@ impl Metrics {
             epoch: context.gauge("epoch", "Latest known epoch of the ledger nodes"),
             is_behind: context.gauge("behind", "1 unless peers confirm that this node is current"),
             is_archive_complete: context.gauge("archive_complete", "1 if no history is missing"),
+            diverging_peers: context.gauge("diverging_peers", "Peers with another next result"),
             mempool_entries: context.gauge("mempool_entries", "Submitted entries not yet executed"),
             unreferenced_clients: context
                 .gauge("unreferenced_clients", "Clients whose entries are proposed whole"),
@@ -89,6 +91,8 @@ pub struct Node {
     /// What this node's next block contributes to key generation or resharing.
     pub key_message: Mutex<Bytes>,
     pub beacon: OnceLock<BeaconSetup>,
+    /// The latest one, whose block may have been certified since.
+    pub dispute: Mutex<Option<Dispute>>,
     /// The highest certified application height.
     pub height: watch::Sender<u64>,
     /// The highest chain height of a block that this node has stored, in this process or an earlier one.
@@ -148,6 +152,7 @@ impl Node {
             approvals: Mutex::default(),
             key_message: Mutex::default(),
             beacon: OnceLock::new(),
+            dispute: Mutex::default(),
             height: watch::Sender::new(0),
             stored_height,
             completeness: sync::Completeness::new(),

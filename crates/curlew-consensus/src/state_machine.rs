@@ -45,12 +45,34 @@ pub struct Execution {
     pub next_peers: Option<Vec<Peer>>,
 }
 
+/// When a node sends its signature share for a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SigningRule {
+    /// As soon as it has executed the block. Every honest node that signs runs the same release.
+    AtOnce,
+    /// Once a quorum has announced the same result, which takes one more message delay.
+    AfterQuorum,
+    /// Not at all, since other releases may sign at once. The node writes no snapshot either.
+    Never,
+}
+
 /// A deterministic application. One dedicated thread calls `execute(h)`, `apply_beacon(h)`,
 /// `execute(h + 1)` and so on; `snapshot` occurs only between two blocks.
 pub trait StateMachine: Send + 'static {
     /// Announces the entries of a proposal that may become the next block, so that work on them can
     /// overlap with the votes. It must not affect any result or snapshot.
     fn prepare(&mut self, _entries: &[Bytes]) {}
+
+    /// Returns the rule for the next block. It must follow from the certified results and the release.
+    fn get_signing_rule(&self) -> SigningRule {
+        SigningRule::AtOnce
+    }
+
+    /// Returns whether the next block's digest binds the present state. Under
+    /// [`SigningRule::AfterQuorum`], only such a state is written as a snapshot, once that block is certified.
+    fn is_state_digest_due(&self) -> bool {
+        false
+    }
 
     /// Applies a finalized block.
     fn execute(&mut self, block: &OrderedBlock) -> Execution;

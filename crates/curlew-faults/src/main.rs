@@ -77,6 +77,10 @@ struct RunArguments {
     /// the `curlew` beside it or on the PATH]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
+    /// The `curlew` of a default build, from which the group upgrade moves to a build with the feature
+    /// next-protocol
+    #[arg(long, value_name = "FILE")]
+    previous_executable: Option<PathBuf>,
     /// Where to create the clusters
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -142,7 +146,9 @@ fn main() -> anyhow::Result<ExitCode> {
 async fn run_selections(arguments: RunArguments) -> anyhow::Result<bool> {
     let mut selections = arguments.selections;
     if selections.is_empty() {
-        selections.extend(Scenario::list_all().iter().map(|scenario| scenario.get_group().into()));
+        let mut all = Scenario::list_all();
+        all.retain(|scenario| !scenario.is_upgrade() || arguments.previous_executable.is_some());
+        selections.extend(all.iter().map(|scenario| scenario.get_group().into()));
         selections.dedup();
     }
     let selections = selections.iter().map(|selection| Scenario::split_selection(selection));
@@ -167,6 +173,7 @@ async fn run_selections(arguments: RunArguments) -> anyhow::Result<bool> {
             .clone()
             .map_or_else(find_command_executable, Ok)?,
         executable: arguments.executable.map_or_else(std::env::current_exe, Ok)?,
+        previous_executable: arguments.previous_executable,
         parent_directory: arguments.directory,
         keeps_failures: arguments.keep_failures,
     };

@@ -27,7 +27,7 @@ pub struct PhaseFigures {
     /// From their due times to their verdicts: the median, the 99th percentile and the maximum.
     latencies_ms: Option<[u64; 3]>,
     /// The longest part of the phase in which no verdict arrived.
-    longest_gap_ms: u64,
+    pub(crate) longest_gap_ms: u64,
 }
 
 impl PhaseFigures {

@@ -13,6 +13,7 @@ use curlew_devnet::cluster::{LocalCluster, Role, Topology};
 use curlew_history::{check_history, write_records};
 use curlew_operator::policy::PolicyUpdate;
 
+use crate::operator::CommandLine;
 use crate::phases::{Phase, PhaseFigures};
 use crate::recorder::{History, Progress, Recording};
 use crate::scenarios::{BASELINE_DURATION, Scenario};
@@ -36,6 +37,8 @@ pub struct RunOptions {
     pub executable: PathBuf,
     /// The `curlew` executable that runs the operators' commands.
     pub command_executable: PathBuf,
+    /// The `curlew` executable of the previous release, which founds the cluster of an upgrade scenario.
+    pub previous_executable: Option<PathBuf>,
     /// Where the cluster's directory is created.
     pub parent_directory: PathBuf,
     /// Whether the directory of a failed run stays, with its history.
@@ -91,12 +94,27 @@ pub async fn run_scenarios(
     let gateway_counts = scenarios.iter().map(Scenario::get_min_gateway_count);
     let gateways_per_member = gateway_counts.fold(options.topology.gateways_per_member, usize::max);
     let topology = Topology { gateways_per_member, ..options.topology };
-    let mut cluster = LocalCluster::open_or_create(directory.path(), topology).await?;
-    let nodes = cluster.nodes().to_vec();
-    nodes.iter().for_each(|node| cluster.set_executable(&node.name, &options.executable));
     // The guard is declared later, so the nodes stop before the testbed unmounts their volumes.
     let mut testbed;
     let _guard = ClusterGuard(directory.path().into());
+    let previous = (scenarios.iter().any(Scenario::is_upgrade))
+        .then(|| {
+            options.previous_executable.as_ref().context("an upgrade needs the previous executable")
+        })
+        .transpose()?;
+    if let Some(executable) = previous.cloned() {
+        let Topology { firm_count, auditors_per_firm, member_count, .. } = topology;
+        let arguments = format!(
+            "cluster up --firms {firm_count} --auditors-per-firm {auditors_per_firm} --members \
+             {member_count} --gateways-per-member {gateways_per_member}"
+        );
+        let command_line = CommandLine { executable, cluster_directory: directory.path().into() };
+        command_line.run_command::<serde_json::Value>(&arguments).await?;
+    }
+    let mut cluster = LocalCluster::open_or_create(directory.path(), topology).await?;
+    for node in cluster.nodes().to_vec() {
+        cluster.set_executable(&node.name, previous.unwrap_or(&options.executable));
+    }
     cluster.start_all_nodes(PolicyUpdate::default()).await?;
 
     let gateways = Gateways::from_cluster(LocalCluster::open(directory.path())?)?;
@@ -106,6 +124,7 @@ pub async fn run_scenarios(
         Vec::from_iter(has_cheater.then(|| cluster.members().names()[CHEATER_INDEX].clone()));
     let recording = Recording::start(clients, cheaters, options.rate, options.seed).await?;
     testbed = Testbed::new(cluster, recording.recorder().clone(), options)?;
+    previous.inspect(|&it| testbed.command_line.executable.clone_from(it));
     let result = inject_faults(&mut testbed, scenarios).await;
     if result.is_err() {
         let status = testbed.get_maintenance_status().await;

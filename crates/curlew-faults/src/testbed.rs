@@ -16,7 +16,8 @@ use tokio::time::sleep;
 
 use crate::disk::{SmallVolume, clear_directory};
 use crate::operator::CommandLine;
-use crate::phases::Phase;
+use crate::phases::{Phase, PhaseFigures};
+use crate::proxy::ProxyGroup;
 use crate::recorder::{Progress, Recorder, VERDICT_TIMEOUT, is_finished};
 use crate::run::RunOptions;
 
@@ -36,12 +37,15 @@ pub struct Testbed {
     pub cluster: LocalCluster,
     pub command_line: CommandLine,
     pub node_executable: PathBuf,
+    pub previous_executable: Option<PathBuf>,
     pub recorder: Arc<Recorder>,
     /// The last one has not ended.
     pub phases: Vec<Phase>,
     /// Observations for the report.
     pub notes: Vec<String>,
     pub volumes: Vec<SmallVolume>,
+    /// Those that the nodes need until the end of the run.
+    pub proxies: Vec<ProxyGroup>,
     /// The most ledger nodes that may fail.
     pub fault_tolerance: usize,
     /// The paused or stopped nodes by name, with their roles and the indices of their records.
@@ -64,12 +68,14 @@ impl Testbed {
                 cluster_directory,
             },
             node_executable: options.executable.clone(),
+            previous_executable: options.previous_executable.clone(),
             fault_tolerance: Network::new(cluster.genesis().clone())?.max_faulty_firm_count(),
             cluster,
             recorder,
             phases: Vec::new(),
             notes: Vec::new(),
             volumes: Vec::new(),
+            proxies: Vec::new(),
             outages: BTreeMap::new(),
             deviations: BTreeMap::new(),
             stall_record: None,
@@ -133,6 +139,15 @@ impl Testbed {
         }
         ensure!(waiting_count == 0, "{waiting_count} payments wait for {VERDICT_TIMEOUT:?}");
         Ok(())
+    }
+
+    /// Notes the longest time without a verdict since `start_ms`, across phases.
+    pub fn note_longest_gap(&mut self, start_ms: u64) {
+        let time_ms = start_ms..self.recorder.now_ms();
+        let phase = Phase { name: String::new(), time_ms, allows_refusals: false };
+        let gap_ms =
+            PhaseFigures::compute(&phase, &self.recorder.list_all_payments()).longest_gap_ms;
+        self.notes.push(format!("the longest gap in verdicts took {gap_ms} ms"));
     }
 
     /// Sends SIGSTOP to `nodes`.

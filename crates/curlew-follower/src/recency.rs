@@ -109,7 +109,15 @@ impl ReadBarrier {
         }
         if !self.is_completed(self.started_id) && now_ms >= self.request_due_ms {
             self.request_due_ms = now_ms + REQUEST_INTERVAL_MS;
-            let request = Message::GetHeight { request_id: self.started_id };
+            let request_id = self.started_id;
+            #[allow(clippy::match_single_binding)]
+            let request = match network.member_version() {
+                #[cfg(feature = "next-protocol")]
+                curlew_messages::ProtocolVersion::V5 => {
+                    Message::GetLaterHeight { request_id, known_height: height }
+                }
+                _ => Message::GetHeight { request_id },
+            };
             for firm in network.voting_firms().filter(|it| !self.reported_heights.contains_key(it))
             {
                 outbox.send(NodeId::Ledger(firm), &request);

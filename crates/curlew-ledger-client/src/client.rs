@@ -38,6 +38,8 @@ impl ReplyKey {
             | Message::BatchEvidence { request_id, .. }
             | Message::GetSilentAuditors { request_id }
             | Message::SilentAuditors { request_id, .. }
+            | Message::GetVersions { request_id }
+            | Message::Versions { request_id, .. }
             | Message::GetLeaves { request_id, .. }
             | Message::Leaves { request_id, .. }
             | Message::GetReauditVotes(VoteRequest { request_id, .. })

@@ -12,6 +12,7 @@ mod segments;
 mod session;
 mod silent_auditors;
 mod status;
+mod versions;
 
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};

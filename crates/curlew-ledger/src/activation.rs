@@ -1,35 +1,54 @@
-//! Switches an upgraded network to a later protocol version.
+//! Switches an upgraded network to a later protocol version, and compares the states of its releases.
 
 use std::collections::BTreeMap;
 
-use curlew_messages::activation::{Activation, ReleaseAttestation};
+use curlew_crypto::Digest;
+use curlew_messages::activation::{Activation, ActivationThresholds, ReleaseAttestation};
+use curlew_messages::block::{Event, SkippableEvent};
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{FirmId, Network, ProtocolVersion};
 
 use crate::{Ledger, State};
 
 impl Ledger {
-    /// The valid attestations of the latest version in the blocks that this process has executed. They
+    /// The valid attestations of the next version in the blocks that this process has executed. They
     /// are not part of the replicated state: the snapshots of an earlier release could not have
     /// recorded them.
     pub fn release_attestations(&self) -> &BTreeMap<FirmId, ReleaseAttestation> {
         &self.release_attestations
     }
 
+    /// Whether the next block's result has a digest of the present state.
+    pub fn is_state_digest_due(&self) -> bool {
+        let interval = self.network.protocol().state_digest_interval_blocks;
+        self.network.versions().upgrade.is_some()
+            && (self.state.now.height + 1).is_multiple_of(interval)
+    }
+
+    /// It costs as much as a snapshot. Different releases give equal digests, since the snapshot has the
+    /// format of the version in force.
+    pub(crate) fn compute_state_digest(&self) -> Event {
+        SkippableEvent::StateDigest(Digest::compute("ledger/state", self.to_snapshot())).into()
+    }
+
     /// Must be the last step of a block, so that each block is executed under one set of rules.
-    pub(crate) fn apply_activation(&mut self, version: ProtocolVersion, activation: Activation) {
-        let current = self.network.protocol_version();
-        if version <= current {
-            return;
-        }
+    pub(crate) fn apply_activation(
+        &mut self,
+        version: u8,
+        activation: Activation,
+        events: &mut Vec<Event>,
+    ) {
+        let Some(thresholds) = ActivationThresholds::find(&self.network, version) else { return };
         let valid = activation.attestations.iter().filter(|it| it.is_valid(&self.network, version));
         let attestations = BTreeMap::from_iter(valid.map(|it| (it.firm, *it)));
-        if attestations.len() > self.network.max_faulty_firm_count() {
-            let first_position = self.state.next_position;
-            let skipped =
-                ProtocolVersion::ALL.into_iter().filter(|&it| current < it && it <= version);
-            let changes = Vec::from_iter(skipped.map(|version| match version {
-                ProtocolVersion::V3 => RosterChange::StartRevisedRules { first_position },
+        if attestations.len() >= thresholds.attestation_count {
+            // Later blocks are signed without a quorum of announcements, so no divergence may remain.
+            events.extend(self.network.versions().upgrade.map(|_| self.compute_state_digest()));
+            let (current, first_position) =
+                (self.network.protocol_version(), self.state.next_position);
+            let started = self.network.versions().protocol_version + 1..=version;
+            let changes = Vec::from_iter(started.map(|version| match version.try_into() {
+                Ok(ProtocolVersion::V3) => RosterChange::StartRevisedRules { first_position },
                 _ => RosterChange::StartProtocolVersion { version, first_position },
             }));
             // Only a roster at its limit of changes refuses.
@@ -37,7 +56,7 @@ impl Ledger {
                 self.unmigrated_version.get_or_insert(current);
             }
         }
-        if version == ProtocolVersion::LATEST {
+        if version > ProtocolVersion::V3.into() {
             self.release_attestations.extend(attestations);
         }
     }
@@ -66,6 +85,8 @@ impl State {
     fn migrate_to(&mut self, version: ProtocolVersion, network: &Network) {
         match version {
             ProtocolVersion::V2 => {}
+            #[cfg(feature = "next-protocol")]
+            ProtocolVersion::V5 => {}
             ProtocolVersion::V3 => {
                 if network.genesis().version == 1 {
                     self.maintenance.upgrade_checkpoint_interval();

@@ -59,6 +59,9 @@ pub(crate) enum Subject {
     /// A motion that no command creates, by its hash.
     Other(Digest),
     CurrentDate(SettlementDate),
+    /// The preparation or activation of the next protocol version.
+    Upgrade,
+    MemberVersion,
 }
 
 /// The hash of a value for each of some subjects.

@@ -1,13 +1,13 @@
 //! The first half of a block's execution: authenticates its entries, and hands each to its part of the state.
 
 use bytes::Bytes;
+use curlew_messages::Network;
 use curlew_messages::activation::Activation;
 use curlew_messages::block::Event;
 use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use curlew_messages::liveness::LivenessReport;
 use curlew_messages::maintenance::Proposal;
 use curlew_messages::witness::Seal;
-use curlew_messages::{Network, ProtocolVersion};
 
 use crate::Ledger;
 use crate::maintenance::MaintenanceEntries;
@@ -24,7 +24,7 @@ pub(crate) struct DispatchedEntries {
     /// Each with the index of its entry.
     pub(crate) submissions: Vec<(u32, Submission)>,
     pub(crate) liveness_reports: Vec<LivenessReport>,
-    pub(crate) activations: Vec<(ProtocolVersion, Activation)>,
+    pub(crate) activations: Vec<(u8, Activation)>,
     pub(crate) reported: ReportedBatches,
     pub(crate) maintenance: MaintenanceEntries,
 }

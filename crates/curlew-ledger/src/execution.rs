@@ -10,9 +10,12 @@ use crate::{BlockInput, Ledger, State};
 impl Ledger {
     /// Applies `block` and returns what changed.
     pub fn execute(&mut self, block: BlockInput<'_>) -> BlockResult {
+        let state_digest = self.is_state_digest_due().then(|| self.compute_state_digest());
         self.start_block(block);
         let entries = self.dispatch_entries(block.entries);
-        self.advance_state(entries)
+        let mut result = self.advance_state(entries);
+        result.events.extend(state_digest);
+        result
     }
 
     /// Advances the time, and what must be current before the first entry.
@@ -40,12 +43,19 @@ impl Ledger {
             // The blocks of release 0.1.0 that this release executes again order no batch.
             let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
         }
+        #[cfg(feature = "next-protocol")]
+        if has_new_batch && self.network.protocol().counts_batches {
+            self.state.batch_count += self.state.list_new_batches().count() as u64;
+            events.push(
+                curlew_messages::block::SkippableEvent::BatchCount(self.state.batch_count).into(),
+            );
+        }
         let previous_maintenance_height = self.state.maintenance.event_height;
         self.advance_maintenance(entries.maintenance, &mut events);
         let State { segments, maintenance, now, .. } = &mut self.state;
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
         for (version, activation) in entries.activations {
-            self.apply_activation(version, activation);
+            self.apply_activation(version, activation, &mut events);
         }
         BlockResult { header: self.create_header(previous_maintenance_height), events }
     }

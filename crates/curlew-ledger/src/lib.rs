@@ -103,6 +103,9 @@ struct State {
     segments: Segments,
     #[serde(with = "curlew_messages::codec::since_v3")]
     share_counts: ShareCounts,
+    #[cfg(feature = "next-protocol")]
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    batch_count: u64,
 }
 
 impl State {
@@ -145,6 +148,8 @@ impl Ledger {
             outdated_epoch: 0,
             segments: Segments::default(),
             share_counts: ShareCounts::default(),
+            #[cfg(feature = "next-protocol")]
+            batch_count: 0,
         };
         Self {
             network,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use curlew_messages::block::Event;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::roster::{LedgerNode, RosterChange, RosterError};
+use curlew_messages::upgrade::ProtocolChange;
 use curlew_messages::{Network, codec};
 
 use crate::batch::OpenBatch;
@@ -50,8 +51,12 @@ impl Ledger {
         let network = self.network.apply_changes(changes)?;
         self.state.is_epoch_request_due |=
             network.list_ledger_nodes() != self.network.list_ledger_nodes();
-        self.state.governance.has_outdated_members |=
-            network.list_eligibilities() != self.network.list_eligibilities();
+        // A new policy version voids the submissions that gateways have encoded under the previous member version.
+        let requires_version = |it: &RosterChange| {
+            matches!(it, RosterChange::ChangeProtocol { change: ProtocolChange::Require(_), .. })
+        };
+        self.state.governance.has_outdated_members |= changes.iter().any(requires_version)
+            || network.list_eligibilities() != self.network.list_eligibilities();
         self.state.members.resize_with(network.member_count(), Default::default);
         self.set_network(network);
         self.state.roster_changes.0.extend_from_slice(changes);

@@ -208,9 +208,9 @@ pub enum EntryBody {
     /// From a ledger node.
     #[tag(19)]
     HistoryReport(HistoryReport),
-    /// From a ledger node.
+    /// From a ledger node, with the version that it starts.
     #[tag(20)]
-    Activation(ProtocolVersion, Activation),
+    Activation(u8, Activation),
     /// From a ledger node: seals its vote receipts.
     #[tag(21, V4)]
     VoteSeal(Seal),

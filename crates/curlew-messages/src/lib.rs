@@ -34,6 +34,7 @@ pub mod segment;
 pub mod shards;
 pub mod substitution;
 mod tagged;
+pub mod upgrade;
 pub mod verdict_votes;
 pub mod witness;
 

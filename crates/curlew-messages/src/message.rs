@@ -25,6 +25,7 @@ use crate::report::SignedVote;
 use crate::roster::RosterChanges;
 use crate::segment::{Endorsement, EndorsementRequest, SegmentReply, SegmentRequest};
 use crate::substitution::SeatMap;
+use crate::upgrade::VersionReport;
 use crate::verdict_votes::HeldBatch;
 use crate::{IndexSet, Network, NodeId, codec};
 
@@ -184,6 +185,15 @@ pub enum Message<'a> {
     GetHeight {
         /// Repeated in the reply.
         request_id: u64,
+    },
+    /// Replaces [`Self::GetHeight`]. The reply has at least `known_height`.
+    #[cfg(feature = "next-protocol")]
+    #[tag(92, V5)]
+    GetLaterHeight {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The sender's last block.
+        known_height: u64,
     },
     /// From a ledger node: the reply to [`Self::GetHeight`].
     #[tag(30)]
@@ -360,6 +370,20 @@ pub enum Message<'a> {
         /// The auditors.
         #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
         auditors: Vec<AuditorId>,
+    },
+    /// From an operator to a ledger node: asks which releases it and its peers run.
+    #[tag(90)]
+    GetVersions {
+        /// Repeated in the reply.
+        request_id: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetVersions`], unverified.
+    #[tag(91)]
+    Versions {
+        /// The request.
+        request_id: u64,
+        /// The report.
+        report: VersionReport,
     },
     /// From a gateway to an auditor: the sender's local time. The reply shows that every earlier frame of the
     /// connection has arrived.

@@ -1,5 +1,6 @@
 //! The validated membership of a network: its genesis and one version of its roster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
@@ -13,6 +14,7 @@ use crate::roster::{
     LedgerNode, MemberRecord, Roster, RosterChange, RosterError, RosterId, Status,
 };
 use crate::shards::ReplicaId;
+use crate::upgrade::Versions;
 
 /// Any process with an identity key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -149,9 +151,20 @@ impl Network {
     }
 
     /// The version under which the ledger executes the next block. The block whose header first names
-    /// a roster with a later version was still executed under the previous one.
+    /// a roster with a later version was still executed under the previous one. A gateway that lags gets
+    /// the latest version that it knows.
     pub fn protocol_version(&self) -> ProtocolVersion {
-        self.roster.protocol_version
+        ProtocolVersion::from_number(self.roster.versions.protocol_version)
+    }
+
+    /// The version of all that a gateway reads or writes, whichever release its peer runs.
+    pub fn member_version(&self) -> ProtocolVersion {
+        ProtocolVersion::from_number(self.roster.versions.member_version)
+    }
+
+    /// The versions in force, also those of later releases, and the upgrade in progress.
+    pub fn versions(&self) -> Versions {
+        self.roster.versions
     }
 
     /// The rules and replicated timeouts of [`Self::protocol_version`].
@@ -167,14 +180,18 @@ impl Network {
 
     /// Returns the version under which the transaction at `position` was ordered.
     pub fn get_version_at(&self, position: u64) -> ProtocolVersion {
-        let started = self.roster.first_positions.iter().rfind(|(_, first)| **first <= position);
-        *started.expect("the genesis' version starts at position 0").0
+        find_version(&self.roster.first_positions, position)
+    }
+
+    /// Returns the [`Self::member_version`] under which the transaction at `position` was ordered.
+    pub fn get_member_version_at(&self, position: u64) -> ProtocolVersion {
+        find_version(&self.roster.member_first_positions, position)
     }
 
     /// Returns the earliest key encoding that the transaction at `position` can have. A gateway of the next
     /// release may have submitted it before that release's activation.
     pub fn get_key_encoding(&self, position: u64) -> KeyEncoding {
-        self.get_version_at(position).config().key_encoding
+        self.get_member_version_at(position).config().key_encoding
     }
 
     /// The transactions before this position may be those of release 0.2.0 or earlier.
@@ -360,6 +377,14 @@ impl Network {
         let ledger_keys: Vec<_> = self.genesis.firms.iter().map(|firm| firm.ledger_key).collect();
         certificate.verify(self.id, &ledger_keys)
     }
+}
+
+fn find_version(
+    first_positions: &BTreeMap<ProtocolVersion, u64>,
+    position: u64,
+) -> ProtocolVersion {
+    let started = first_positions.iter().rfind(|(_, first)| **first <= position);
+    *started.expect("the genesis' version starts at position 0").0
 }
 
 /// Returns the indices of the `records` that are not retired.

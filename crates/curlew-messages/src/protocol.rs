@@ -16,6 +16,9 @@ pub enum ProtocolVersion {
     V3 = 3,
     /// Release 0.4.0.
     V4 = 4,
+    /// The example of a later release.
+    #[cfg(feature = "next-protocol")]
+    V5 = 5,
 }
 
 /// A number that is no [`ProtocolVersion`] of this release.
@@ -25,9 +28,22 @@ pub struct UnknownVersion(u8);
 
 impl ProtocolVersion {
     /// Every version that this release executes, ascending.
-    pub const ALL: [Self; 3] = [Self::V2, Self::V3, Self::V4];
+    pub const ALL: [Self; 3 + cfg!(feature = "next-protocol") as usize] = [
+        Self::V2,
+        Self::V3,
+        Self::V4,
+        #[cfg(feature = "next-protocol")]
+        Self::V5,
+    ];
     /// The version of a new network, to which an upgraded one switches.
     pub const LATEST: Self = Self::ALL[Self::ALL.len() - 1];
+    /// The first version that a network leaves without a stop.
+    pub const FIRST_ROLLING: Self = Self::V4;
+
+    /// Returns the version with `number`, or [`Self::LATEST`] in place of a later one.
+    pub(crate) fn from_number(number: u8) -> Self {
+        Self::ALL.into_iter().find(|&it| it as u8 >= number).unwrap_or(Self::LATEST)
+    }
 
     /// The rules and replicated timeouts of this version.
     pub const fn config(self) -> &'static ProtocolConfig {
@@ -35,6 +51,8 @@ impl ProtocolVersion {
             Self::V2 => const { &ProtocolConfig::new(Self::V2) },
             Self::V3 => const { &ProtocolConfig::new(Self::V3) },
             Self::V4 => const { &ProtocolConfig::new(Self::V4) },
+            #[cfg(feature = "next-protocol")]
+            Self::V5 => const { &ProtocolConfig::new(Self::V5) },
         }
     }
 }
@@ -61,7 +79,7 @@ impl std::fmt::Display for ProtocolVersion {
 
 /// Defines [`ProtocolConfig`] from rows of the form `name: type = first value, V4 => later value;`.
 macro_rules! define_protocol_config {
-    ($($(#[$doc:meta])+ $name:ident: $type:ty = $first:expr $(, $since:ident => $value:expr)*;)+) => {
+    ($($(#[$doc:meta])+ $name:ident: $type:ty = $first:expr $(, $(#[$condition:meta])? $since:ident => $value:expr)*;)+) => {
         /// The ledger rules and replicated timeouts of one [`ProtocolVersion`].
         #[derive(Debug, PartialEq, Eq)]
         pub struct ProtocolConfig {
@@ -71,7 +89,7 @@ macro_rules! define_protocol_config {
         impl ProtocolConfig {
             const fn new(version: ProtocolVersion) -> Self {
                 let mut config = Self { $($name: $first,)+ };
-                $($(if version as u8 >= ProtocolVersion::$since as u8 {
+                $($($(#[$condition])? if version as u8 >= ProtocolVersion::$since as u8 {
                     config.$name = $value;
                 })*)+
                 config
@@ -89,6 +107,8 @@ define_protocol_config! {
     bounds_result_size: bool = false, V3 => true;
     /// A ledger node signs entries with its running key until the next epoch starts.
     keeps_ledger_key_until_epoch: bool = false, V3 => true;
+    /// While an upgrade is prepared, each block at a multiple of this height has a digest of the state.
+    state_digest_interval_blocks: u64 = 64;
 
     // Segments.
 
@@ -214,4 +234,9 @@ define_protocol_config! {
     preempts_reaudits: bool = false, V3 => true;
     /// A re-audit's summary needs the signatures of 7 firms.
     requires_seven_summary_signers: bool = false, V3 => true;
+
+    // The example of a later release.
+
+    /// The ledger counts its batches, and states the count in each block that orders one.
+    counts_batches: bool = false, #[cfg(feature = "next-protocol")] V5 => true;
 }

@@ -22,6 +22,7 @@ use crate::firm_counts::{MIN_AUDITING_FIRM_COUNT, MIN_DEPLOYMENT_FIRM_COUNT};
 use crate::genesis::{
     Auditor, AuditorId, Firm, FirmId, Genesis, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, Member,
 };
+use crate::upgrade::{ProtocolChange, UpgradeError, Versions};
 use crate::{ProtocolVersion, codec};
 
 /// The most changes that a roster can have.
@@ -150,7 +151,7 @@ pub enum RosterChange {
     StartProtocolVersion {
         /// The version.
         #[serde(deserialize_with = "codec::since_v4::deserialize_variant")]
-        version: ProtocolVersion,
+        version: u8,
         /// The first position that is ordered under it.
         first_position: u64,
     },
@@ -161,6 +162,14 @@ pub enum RosterChange {
         /// The latest settlement date of those payments.
         #[serde(deserialize_with = "codec::since_v4::deserialize_variant")]
         last_date: SettlementDate,
+    },
+    /// Advances a rolling upgrade. Only the ledger makes this change.
+    ChangeProtocol {
+        /// The step.
+        #[serde(deserialize_with = "codec::since_v4::deserialize_variant")]
+        change: ProtocolChange,
+        /// The first position that is ordered after it.
+        first_position: u64,
     },
 }
 
@@ -257,6 +266,9 @@ pub enum RosterError {
          the same command, or declare the loss with --force"
     )]
     TooFewSpareFirms(usize),
+    /// A step of an upgrade is out of order.
+    #[error(transparent)]
+    Upgrade(#[from] UpgradeError),
 }
 
 /// Every firm, auditor and member there has been, indexed by identifier.
@@ -270,9 +282,11 @@ pub(crate) struct Roster {
     pub(crate) member_directory: Arc<MemberDirectory>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lanes: bool,
-    pub(crate) protocol_version: ProtocolVersion,
+    pub(crate) versions: Versions,
     /// The first position of each version that has been in force.
     pub(crate) first_positions: BTreeMap<ProtocolVersion, u64>,
+    /// The same for the versions of the gateways.
+    pub(crate) member_first_positions: BTreeMap<ProtocolVersion, u64>,
     /// The firms whose addresses a change has set.
     addressed_firms: BTreeSet<FirmId>,
     /// Every name and key there has been.
@@ -296,8 +310,9 @@ impl Roster {
                 .into(),
             epoch: Epoch::default(),
             has_lanes: genesis.version > 1,
-            protocol_version,
+            versions: Versions::new(protocol_version.into()),
             first_positions: BTreeMap::from([(protocol_version, 0)]),
+            member_first_positions: BTreeMap::from([(protocol_version, 0)]),
             addressed_firms: BTreeSet::new(),
             labels: genesis.list_labels().collect(),
         };
@@ -346,10 +361,13 @@ impl Roster {
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
             RosterChange::StartLanes => self.has_lanes = true,
             RosterChange::StartRevisedRules { first_position } => {
-                self.start_version(ProtocolVersion::V3, *first_position)
+                self.start_version(ProtocolVersion::V3.into(), *first_position)
             }
             RosterChange::StartProtocolVersion { version, first_position } => {
                 self.start_version(*version, *first_position)
+            }
+            RosterChange::ChangeProtocol { change, first_position } => {
+                self.set_versions(self.versions.apply_change(*change)?, *first_position)
             }
             RosterChange::AddMember { member, first_date } => {
                 self.add_member(member, *first_date)?
@@ -368,10 +386,19 @@ impl Roster {
         Ok(())
     }
 
-    fn start_version(&mut self, version: ProtocolVersion, first_position: u64) {
-        if version > self.protocol_version {
-            self.protocol_version = version;
-            self.first_positions.insert(version, first_position);
+    fn start_version(&mut self, version: u8, first_position: u64) {
+        if version > self.versions.protocol_version {
+            self.set_versions(self.versions.start_version(version), first_position);
+        }
+    }
+
+    fn set_versions(&mut self, versions: Versions, first_position: u64) {
+        self.versions = versions;
+        for (positions, number) in [
+            (&mut self.first_positions, versions.protocol_version),
+            (&mut self.member_first_positions, versions.member_version),
+        ] {
+            positions.entry(ProtocolVersion::from_number(number)).or_insert(first_position);
         }
     }
 

@@ -94,7 +94,8 @@ pub(crate) fn store_roster(network: &Network, directory: &Path) -> io::Result<()
 
 /// Applies each later version of the roster to a process's transport and data directory.
 pub(crate) struct RosterUpdater {
-    node: NodeId,
+    identity: Identity,
+    directory: PathBuf,
     endpoint: Endpoint<NodeId>,
     network: watch::Sender<Arc<Network>>,
     members: watch::Sender<Arc<MemberDirectory>>,
@@ -106,7 +107,7 @@ impl RosterUpdater {
         let (network, receiver) = watch::channel(identity.network.clone());
         tokio::spawn(store_rosters(receiver, directory.to_owned()));
         let members = watch::Sender::new(identity.network.member_directory().clone());
-        Self { node: identity.node, endpoint, network, members }
+        Self { identity: identity.clone(), directory: directory.into(), endpoint, network, members }
     }
 
     /// Returns a receiver of the latest version.
@@ -119,24 +120,43 @@ impl RosterUpdater {
         self.members.subscribe()
     }
 
-    /// Applies `network` if it is a later version.
-    pub(crate) fn update_roster(&self, network: &Arc<Network>) {
+    /// Applies `network` if it is a later version. It must precede every output of the node under that
+    /// roster, and fails if the node needs a later release.
+    pub(crate) fn update_roster(&self, network: &Arc<Network>) -> anyhow::Result<()> {
         if self.is_later(network) {
+            self.raise_data_version(network)?;
             self.set_peers(network, &[]);
             self.publish_network(network.clone());
         }
+        Ok(())
+    }
+
+    /// It blocks, once for each upgrade, so that no file of the new version precedes the mark.
+    fn raise_data_version(&self, network: &Network) -> anyhow::Result<()> {
+        let version = self.identity.get_data_version(network)?;
+        if version > self.identity.get_data_version(&self.network.borrow())? {
+            info!(version, "the node can no longer be rolled back");
+            self.identity
+                .write_owner(&self.directory, version)
+                .context("cannot mark data_directory")?;
+        }
+        Ok(())
     }
 
     /// Applies the versions that a ledger node executes. A retired node and an operator's replaced
     /// key stay peers for [`GRACE_PERIOD`], so that they receive the block with the change. Their
     /// entries have no effect.
-    pub(crate) async fn follow_ledger(self, mut executed: watch::Receiver<Arc<Network>>) {
+    pub(crate) async fn follow_ledger(
+        self,
+        mut executed: watch::Receiver<Arc<Network>>,
+    ) -> anyhow::Result<()> {
         let mut former_peers = Vec::new();
         loop {
             tokio::select! {
                 Ok(()) = executed.changed() => {
                     let network = executed.borrow_and_update().clone();
                     if self.is_later(&network) {
+                        self.raise_data_version(&network)?;
                         former_peers.extend(self.list_former_peers(&network));
                         self.set_peers(&network, &former_peers);
                         self.publish_network(network);
@@ -146,7 +166,7 @@ impl RosterUpdater {
                     former_peers.clear();
                     self.set_peers(&self.network.borrow(), &[]);
                 }
-                else => return,
+                else => return Ok(()),
             }
         }
     }
@@ -156,7 +176,7 @@ impl RosterUpdater {
     }
 
     fn list_former_peers(&self, next: &Network) -> Vec<Peer<NodeId>> {
-        let mut peers = list_peers(&self.network.borrow(), self.node);
+        let mut peers = list_peers(&self.network.borrow(), self.identity.node);
         peers.retain(|peer| {
             let is_rotated = next.get_public_key(peer.id) != Some(peer.public_key);
             !next.is_current(peer.id)
@@ -166,14 +186,15 @@ impl RosterUpdater {
     }
 
     fn publish_network(&self, network: Arc<Network>) {
-        let status = network.get_status(self.node).map(tracing::field::display);
+        let status = network.get_status(self.identity.node).map(tracing::field::display);
         info!(version = network.roster_id().version, status, "the roster changed");
         self.members.send_replace(network.member_directory().clone());
         self.network.send_replace(network);
     }
 
     fn set_peers(&self, network: &Network, overrides: &[Peer<NodeId>]) {
-        let peers = list_peers(network, self.node).into_iter().chain(overrides.iter().cloned());
+        let peers =
+            list_peers(network, self.identity.node).into_iter().chain(overrides.iter().cloned());
         let peers: BTreeMap<_, _> = peers.map(|peer| (peer.id, peer)).collect();
         if let Err(error) = self.endpoint.set_peers(peers.into_values().collect()) {
             warn!(%error, "cannot update the peers");

@@ -1,5 +1,6 @@
 //! What the three processes share: their identity, data directory, clock and shutdown.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
@@ -85,6 +86,29 @@ impl Identity {
         anyhow::anyhow!("key_file holds the key of {}, expected {expected_role}", self.get_name())
     }
 
+    /// Returns the version that the node's files may have under `network`. Fails if this release lacks it.
+    pub(crate) fn get_data_version(&self, network: &Network) -> anyhow::Result<u32> {
+        let (required, latest) =
+            (network.versions().get_required_version(self.node), ProtocolVersion::LATEST);
+        ensure!(
+            required <= latest.into(),
+            "upgrade required: the network needs protocol version {required} of {}, and this release \
+             has {latest}. Start the later release; the data is intact",
+            self.get_name()
+        );
+        Ok(DATA_VERSION.max(required.into()))
+    }
+
+    /// From here on, a release without `data_version` refuses `directory`.
+    pub(crate) fn write_owner(&self, directory: &Path, data_version: u32) -> io::Result<()> {
+        let marker = encode_marker(&self.format_owner(data_version));
+        write_durably(&directory.join(OWNER_FILE_NAME), marker.as_bytes())
+    }
+
+    fn format_owner(&self, data_version: u32) -> String {
+        format!("curlew-data-{data_version} {} {}", self.network.id(), self.get_name())
+    }
+
     /// Marks a new data directory as this node's, or checks that an existing one is. If it is of
     /// the previous release, waits until the ledger is upgraded. The caller may then migrate it.
     pub(crate) fn claim_data_directory(&self, config: &NodeConfig) -> anyhow::Result<()> {
@@ -98,9 +122,8 @@ impl Identity {
         config: &NodeConfig,
         prepare_upgrade: impl FnOnce(Option<u32>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let format_owner =
-            |version| format!("curlew-data-{version} {} {}", self.network.id(), self.get_name());
-        let owner = format_owner(DATA_VERSION);
+        let data_version = self.get_data_version(&self.network)?;
+        let owner = self.format_owner(data_version);
         let role = match self.node {
             NodeId::Ledger(_) => Role::Ledger,
             NodeId::Auditor(_) => Role::Auditor,
@@ -115,28 +138,29 @@ impl Identity {
             };
             let stored = load_roster(&self.network, directory)?;
             let marker = decode_marker(&content);
-            if marker.is_none_or(|actual| (1..=DATA_VERSION).any(|it| actual == format_owner(it))) {
-                disk.refuse_replaced_disk()?;
+            let find_version = |actual: &str| {
+                (1..=ProtocolVersion::LATEST as u32).find(|&it| actual == self.format_owner(it))
+            };
+            let stored_version = marker.and_then(find_version);
+            if let (Some(actual), None) = (&marker, stored_version) {
+                bail!(
+                    "it is marked `{actual}`, expected `{owner}`; a higher number means that the \
+                     network has moved to a later release, which this node needs"
+                );
             }
-            match marker {
-                Some(actual)
-                    if let Some(version) =
-                        (1..DATA_VERSION).find(|&it| actual == format_owner(it)) =>
-                {
-                    prepare_upgrade(Some(version))?;
-                    // From here on, the previous release refuses the directory.
-                    write_durably(&path, encode_marker(&owner).as_bytes())?;
-                }
-                Some(actual) => {
-                    ensure!(actual == owner, "it is marked `{actual}`, expected `{owner}`")
-                }
-                None => {
-                    // Only this release stores a roster with the latest protocol version.
-                    if stored.protocol_version() < ProtocolVersion::LATEST && disk.has_store()? {
-                        prepare_upgrade(None)?;
-                    }
-                    write_durably(&path, encode_marker(&owner).as_bytes())?;
-                }
+            disk.refuse_replaced_disk()?;
+            // Only releases since the barrier store a roster with such a protocol version.
+            let may_be_earlier = || {
+                io::Result::Ok(
+                    stored.protocol_version() < ProtocolVersion::FIRST_ROLLING
+                        && disk.has_store()?,
+                )
+            };
+            if stored_version.map_or_else(may_be_earlier, |it| Ok(it < DATA_VERSION))? {
+                prepare_upgrade(stored_version)?;
+            }
+            if stored_version < Some(data_version) {
+                self.write_owner(directory, data_version)?;
             }
             // An auditor does so once it has opened its store.
             if role != Role::Auditor {

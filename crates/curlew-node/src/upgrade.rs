@@ -1,10 +1,10 @@
-//! The barrier that a node passes before it writes to the data of the previous release.
+//! The barrier that a node passes before it writes to the data of release 0.3.0 or earlier.
 //!
 //! Only the ledger knows whether the network is idle. Each ledger node checks its own data, and then
 //! waits until a quorum of ledger nodes has done so. Other nodes wait for those. If no quorum
 //! passes, no data directory has changed, and the previous release can be started again.
 //!
-//! Releases have different wire versions, so an authenticated connection is the whole message.
+//! Those releases connect to no later one, so an authenticated connection is the whole message.
 //!
 //! After the barrier, each store migrates its own files when it opens them. It goes by their format
 //! versions and replaces them atomically, so that a start after a crash resumes the migration.
@@ -12,25 +12,32 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use curlew_ledger_client::list_ledger_peers;
-use curlew_messages::NodeId;
 use curlew_messages::message::Message;
-use curlew_transport::{Event, Peer};
+use curlew_messages::{NodeId, ProtocolVersion};
+use curlew_transport::{Event, PROTOCOL_VERSIONS, Peer};
 use prometheus_client::registry::Registry;
 use tracing::info;
 
 use crate::links::start_endpoint_with_peers;
 use crate::process::{Identity, wait_for_shutdown};
 
-/// The version in a data directory's `owner` file. It rises in each release that changes a format.
-pub(crate) const DATA_VERSION: u32 = 4;
+/// The version in the `owner` file of a data directory that has passed the barrier. Later ones are
+/// [required versions](curlew_messages::upgrade::Versions::get_required_version).
+pub(crate) const DATA_VERSION: u32 = ProtocolVersion::FIRST_ROLLING as u32;
+
+const _: () = assert!(*PROTOCOL_VERSIONS.end() == ProtocolVersion::LATEST as u8);
 
 /// Blocks until the network has moved to this release. Only a ledger node has a `listen_address`.
 pub(crate) fn pass_barrier(
     identity: &Identity,
     listen_address: Option<SocketAddr>,
 ) -> anyhow::Result<()> {
+    ensure!(
+        ProtocolVersion::LATEST == ProtocolVersion::FIRST_ROLLING,
+        "the data is of release 0.3.0 or earlier, and unchanged; upgrade to release 0.4.0 first"
+    );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(wait_for_ledger_nodes(identity, listen_address))
 }

@@ -25,6 +25,7 @@ pub mod output;
 pub mod policy;
 pub mod process;
 pub mod progress;
+pub mod releases;
 mod rotated_key;
 pub mod session;
 

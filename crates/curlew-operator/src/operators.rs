@@ -200,7 +200,7 @@ impl<C: Cluster> Operators<C> {
         let input_digest = upload.as_ref().map(|upload| upload.input_digest);
         let wait_for_outcome = async {
             // The first blocks after an upgrade have the previous rules.
-            while session.ledger.network().protocol_version() < ProtocolVersion::LATEST
+            while session.ledger.network().protocol_version() < ProtocolVersion::FIRST_ROLLING
                 || session.ledger.network().roster_id() != session.ledger.header().roster
             {
                 session.ledger.poll().await;

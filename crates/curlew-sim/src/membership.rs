@@ -21,6 +21,11 @@ impl Simulation {
         self.consensus.replica.ledger.network()
     }
 
+    /// The state after the latest block.
+    pub fn ledger(&self) -> &curlew_ledger::Ledger {
+        &self.consensus.replica.ledger
+    }
+
     /// Starts the latest protocol version as upgraded ledger nodes do, and waits until it is in force.
     pub fn activate_latest_version(&mut self) {
         let version = ProtocolVersion::LATEST;
@@ -29,7 +34,7 @@ impl Simulation {
             ReleaseAttestation::sign(self.network(), version, firm, &*keystore)
         }));
         let activation = Activation { firm: attestations[0].firm, attestations };
-        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version, activation)));
+        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version.into(), activation)));
         let is_active = self.run_until(10_000, |it| it.network().protocol_version() == version);
         assert!(is_active, "protocol version {version} is not in force after 10,000 ms");
     }

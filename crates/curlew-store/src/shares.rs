@@ -21,6 +21,10 @@ pub struct ShareSetHeader {
     pub proof_root: Digest,
     /// The transactions that the auditor holds.
     pub indices: IndexSet,
+    /// The roster at the time of the deal; `None` until the version is in force.
+    #[cfg(feature = "next-protocol")]
+    #[serde(with = "codec::since_v5")]
+    pub roster_version: Option<u32>,
 }
 
 /// The stored form of an auditor's shares of one batch.
@@ -45,10 +49,25 @@ pub struct StoredShares<'a> {
 }
 
 impl<'a> Stored<'a> for StoredShares<'a> {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 2 + cfg!(feature = "next-protocol") as u8;
+
+    /// Until the activation, the previous release must be able to read the record.
+    #[cfg(feature = "next-protocol")]
+    fn to_stored(&self) -> Vec<u8> {
+        match self.header.roster_version {
+            Some(_) => codec::append(self, vec![Self::FORMAT_VERSION]),
+            None => codec::with_fields_of(ProtocolVersion::V4, || codec::append(self, vec![2])),
+        }
+    }
 
     fn from_earlier_version(version: u8, record: &'a [u8]) -> Option<Result<Self, DecodeError>> {
-        (version == 1).then(|| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(record)))
+        let fields = match version {
+            1 => ProtocolVersion::V2,
+            #[cfg(feature = "next-protocol")]
+            2 => ProtocolVersion::V4,
+            _ => return None,
+        };
+        Some(codec::with_fields_of(fields, || codec::decode(record)))
     }
 
     fn estimate_length(&self) -> usize {

@@ -80,8 +80,15 @@ pub fn generate_archive_record(
         transactions.push((terms, committee));
     }
     let member = MemberId(rng.random_range(0..member_count));
-    let header =
-        ShareSetHeader { height, member, policy_version: 1, proof_root: Digest([0; 32]), indices };
+    let header = ShareSetHeader {
+        height,
+        member,
+        policy_version: 1,
+        proof_root: Digest([0; 32]),
+        indices,
+        #[cfg(feature = "next-protocol")]
+        roster_version: None,
+    };
     let mut failures = Outcomes::default();
     for index in indices.iter().filter(|_| rng.random_ratio(1, 50)) {
         failures.insert(index, Outcome::IllFormed);

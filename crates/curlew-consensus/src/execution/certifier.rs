@@ -17,12 +17,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::BeaconSetup;
+use super::agreement::Announcements;
 use super::membership::Membership;
-use crate::ConsensusError;
 use crate::handover::{EpochStart, HANDOVER_HEIGHT, Handover};
 use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
 use crate::sync::{Request, Response};
+use crate::{ConsensusError, Dispute, SigningRule};
 
 /// Shares for heights further ahead are dropped.
 const MAX_HEIGHTS_AHEAD: u64 = 64;
@@ -46,7 +47,14 @@ struct Subject {
 pub struct SignatureShare {
     epoch: u64,
     subject: Subject,
-    share: BeaconSignature,
+    statement: Statement,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Statement {
+    Share(BeaconSignature),
+    /// What the sender would sign. It precedes the share under [`SigningRule::AfterQuorum`].
+    Announcement(Digest),
 }
 
 /// The signing of one epoch.
@@ -54,7 +62,10 @@ pub struct Certifier {
     node: Arc<Node>,
     pub setup: BeaconSetup,
     pub membership: Membership,
+    /// The rule of the last executed block, and of the handover after it.
+    pub signing_rule: SigningRule,
     verifier: BeaconVerifier,
+    announcements: BTreeMap<Subject, Announcements>,
     /// Unverified shares by subject and sender. An invalid one leaves `None`, so that each sender
     /// causes at most one failed recovery for a subject.
     shares: BTreeMap<Subject, BTreeMap<usize, Option<BeaconSignature>>>,
@@ -70,8 +81,20 @@ impl Certifier {
     pub fn new(node: Arc<Node>, setup: BeaconSetup, membership: Membership) -> Self {
         let verifier = BeaconVerifier::new(node.config.network_id, &setup.certificate.key)
             .expect("a key with an honest dealer is not the identity");
-        let (shares, suspects, fetched) = Default::default();
-        Self { node, setup, membership, verifier, shares, suspects, fetched, awaited_height: 0 }
+        let (announcements, shares, suspects, fetched) = Default::default();
+        let signing_rule = SigningRule::Never;
+        Self {
+            node,
+            setup,
+            membership,
+            signing_rule,
+            verifier,
+            announcements,
+            shares,
+            suspects,
+            fetched,
+            awaited_height: 0,
+        }
     }
 
     /// Returns the verified signature over `result_digest` at the application height `height`.
@@ -141,19 +164,27 @@ impl Certifier {
         publish_share: impl FnOnce(BeaconShare),
     ) -> Result<BeaconSignature, ConsensusError> {
         self.shares = self.shares.split_off(&subject);
+        self.announcements = self.announcements.split_off(&subject);
         let (node, verifier, epoch) =
             (self.node.clone(), self.verifier.clone(), self.membership.epoch);
         let height = if subject.is_handover { HANDOVER_HEIGHT } else { subject.height };
         let is_valid =
             |signature: &BeaconSignature| verifier.verify(height, &digest, signature).is_ok();
         let message = compute_signed_message(&node.config.network_id, height, &digest);
+        if self.signing_rule != SigningRule::AtOnce
+            && let Some(signature) =
+                self.wait_for_agreement(receiver, subject, digest, &message, is_valid).await?
+        {
+            return Ok(signature);
+        }
         let (own_index, own_share) = self.membership.key.sign(&message).unzip();
         self.shares.entry(subject).or_default().extend(own_index.map(|index| (index, own_share)));
         #[cfg(feature = "byzantine")]
         let own_share = crate::byzantine::alter_share(&node, own_share);
         let broadcast_share = || {
             if let Some(share) = own_share {
-                node.senders.shares.broadcast(&SignatureShare { epoch, subject, share });
+                let statement = Statement::Share(share);
+                node.senders.shares.broadcast(&SignatureShare { epoch, subject, statement });
             }
         };
         broadcast_share();
@@ -184,6 +215,8 @@ impl Certifier {
             tokio::select! {
                 biased;
                 () = &mut retry => {
+                    self.announce_digest(subject, digest);
+                    self.report_dispute(subject, digest, own_share.is_some());
                     broadcast_share();
                     retry.set(tokio::time::sleep(RETRY_INTERVAL));
                 }
@@ -204,13 +237,95 @@ impl Certifier {
             && (fault_tolerance + 1..=2 * fault_tolerance).contains(&share_count)
     }
 
+    /// Returns `None` once this node may sign `digest`, or the signature if the others complete it first.
+    async fn wait_for_agreement(
+        &mut self,
+        receiver: &mut Receiver<SignatureShare>,
+        subject: Subject,
+        digest: Digest,
+        message: &Digest,
+        is_valid: impl Fn(&BeaconSignature) -> bool,
+    ) -> Result<Option<BeaconSignature>, ConsensusError> {
+        let node_count = self.membership.peer_keys.len();
+        let mut retry = std::pin::pin!(tokio::time::sleep(RETRY_INTERVAL));
+        self.announce_digest(subject, digest);
+        loop {
+            let queued = std::iter::from_fn(|| receiver.receive().now_or_never());
+            for received in queued.take(2 * node_count) {
+                self.add_share(subject, received?);
+            }
+            let announcements = self.announcements.entry(subject).or_default();
+            if announcements.allows_signing(self.signing_rule, node_count, digest) {
+                return Ok(None);
+            }
+            if let Some(signature) = self.recover_signature(subject, message, &is_valid) {
+                return Ok(Some(signature));
+            }
+            tokio::select! {
+                biased;
+                () = &mut retry => {
+                    self.announce_digest(subject, digest);
+                    self.report_dispute(subject, digest, false);
+                    retry.set(tokio::time::sleep(RETRY_INTERVAL));
+                }
+                received = receiver.receive() => self.add_share(subject, received?),
+            }
+        }
+    }
+
+    fn announce_digest(&mut self, subject: Subject, digest: Digest) {
+        let own_identity = self.node.config.keystore.public_key();
+        if self.signing_rule == SigningRule::AfterQuorum
+            && let Some(own_index) =
+                self.membership.get_peers().iter().position(|peer| peer.identity == own_identity)
+        {
+            self.announcements.entry(subject).or_default().record(own_index, digest);
+            let (epoch, statement) = (self.membership.epoch, Statement::Announcement(digest));
+            self.node.senders.shares.broadcast(&SignatureShare { epoch, subject, statement });
+        }
+    }
+
+    /// Publishes and logs which peers announce another result than `digest`.
+    fn report_dispute(&self, subject: Subject, digest: Digest, is_signed: bool) {
+        let is_relevant = self.signing_rule == SigningRule::AfterQuorum;
+        let Some(announcements) = self.announcements.get(&subject).filter(|_| is_relevant) else {
+            return;
+        };
+        let (peers, height) = (self.membership.get_peers(), subject.height);
+        let dissenter_ids = announcements.list_dissenters(digest).map(|index| peers[index].id);
+        let dispute = Dispute {
+            height: height + u64::from(subject.is_handover),
+            digest,
+            is_signed,
+            is_outvoted: announcements.is_outvoted(peers.len(), digest),
+            dissenter_ids: dissenter_ids.collect(),
+        };
+        let dispute = Some(dispute).filter(|it| !it.dissenter_ids.is_empty());
+        let previous = std::mem::replace(&mut *self.node.dispute.lock(), dispute.clone());
+        if let Some(dispute) = dispute.filter(|it| Some(it) != previous.as_ref()) {
+            tracing::warn!(
+                height,
+                peer_ids = ?dispute.dissenter_ids,
+                is_signed,
+                "peers announce another result than this node's"
+            );
+        }
+    }
+
     fn add_share(&mut self, current: Subject, (peer, received): (PeerKey, SignatureShare)) {
-        let SignatureShare { epoch, subject, share } = received;
+        let SignatureShare { epoch, subject, statement } = received;
         if epoch == self.membership.epoch
             && (current.height..current.height + MAX_HEIGHTS_AHEAD).contains(&subject.height)
             && let Some(sender) = self.membership.peer_keys.iter().position(|key| *key == peer)
         {
-            self.shares.entry(subject).or_default().entry(sender).or_insert(Some(share));
+            match statement {
+                Statement::Share(share) => {
+                    self.shares.entry(subject).or_default().entry(sender).or_insert(Some(share));
+                }
+                Statement::Announcement(digest) => {
+                    self.announcements.entry(subject).or_default().record(sender, digest);
+                }
+            }
         }
     }
 

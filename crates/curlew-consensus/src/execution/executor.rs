@@ -14,7 +14,7 @@ use crate::network::Receiver;
 use crate::node::Node;
 use crate::storage::{Certification, Commit, StoredSnapshot};
 use crate::sync::{download_snapshot, obtain_block};
-use crate::{ConsensusError, MAX_RESULT_BYTES, StateMachine, codec};
+use crate::{ConsensusError, MAX_RESULT_BYTES, SigningRule, StateMachine, codec};
 
 /// Blocks between two syncs of the archive's index. After a power loss of every node, each block
 /// that no index lists is certified again, which takes a round of signature shares.
@@ -46,6 +46,8 @@ struct Executor<M> {
     /// Set from the execution of an epoch's last block until its handover.
     next_membership: Option<Membership>,
     writer: Writer,
+    /// The state before the block in execution, whose certificate will show that it has not diverged.
+    unchecked_snapshot: Option<StoredSnapshot>,
     /// [`StateMachine::has_earlier_rules`] of the restored snapshot, until a quorum has no later one.
     has_earlier_rules: bool,
 }
@@ -74,6 +76,7 @@ pub async fn run_executor(
         },
         next_membership: None,
         writer: Writer::default(),
+        unchecked_snapshot: None,
         has_earlier_rules: false,
     };
     executor.recover_state(snapshot).await?;
@@ -176,7 +179,15 @@ impl<M: StateMachine> Executor<M> {
         self.restore_snapshot(height, &payload)?;
         node.metrics.installed_snapshots.inc();
         node.completeness.resume_repair();
-        Ok(self.writer.write_snapshot(&node, height, payload).await?)
+        let snapshot = self.start_snapshot(payload);
+        Ok(self.writer.write_snapshot(&node, snapshot).await?)
+    }
+
+    /// Makes `payload` the snapshot of the last executed block.
+    fn start_snapshot(&mut self, payload: Vec<u8>) -> StoredSnapshot {
+        self.writer.reset_interval();
+        let scan_start = self.node.chain.get_scan_start(&self.node.archive);
+        StoredSnapshot { height: self.position.height, scan_start, payload }
     }
 
     /// Waits for a new finalization, and executes up to it or installs a snapshot.
@@ -268,6 +279,7 @@ impl<M: StateMachine> Executor<M> {
             }
             Phase::Application(certifier) => {
                 let height = header.height - certifier.setup.height_offset;
+                certifier.signing_rule = self.machine.get_signing_rule();
                 let execution = self.machine.execute(&block.to_ordered(height));
                 let byte_count = execution.result.len();
                 if byte_count > MAX_RESULT_BYTES {
@@ -350,14 +362,26 @@ impl<M: StateMachine> Executor<M> {
         }
         update_pacer(&self.node, &self.machine, &certifier.membership);
         self.node.set_floor_height(self.machine.get_floor_height());
-        if self.writer.is_snapshot_due(&self.node) {
+        if let Some(checked) = self.unchecked_snapshot.take() {
+            self.writer.write_snapshot(&self.node, checked).await?;
+        }
+        // A rollback restores the last snapshot, so that must hold no state that only another release reaches.
+        let (rule, is_due) =
+            (self.machine.get_signing_rule(), self.writer.is_snapshot_due(&self.node));
+        if is_due && rule == SigningRule::Never {
+            self.writer.reset_interval();
+        } else if is_due && (rule == SigningRule::AtOnce || self.machine.is_state_digest_due()) {
             let payload = codec::encode(&Snapshot {
                 position: self.position,
                 setup: certifier.setup.clone(),
                 membership: certifier.membership.to_state(),
                 state: self.machine.snapshot().into(),
             });
-            self.writer.write_snapshot(&self.node, self.position.height, payload).await?;
+            let snapshot = self.start_snapshot(payload);
+            match rule {
+                SigningRule::AtOnce => self.writer.write_snapshot(&self.node, snapshot).await?,
+                _ => self.unchecked_snapshot = Some(snapshot),
+            }
         }
         Ok(())
     }
@@ -380,6 +404,7 @@ impl<M: StateMachine> Executor<M> {
         self.machine.restore(&snapshot.state).map_err(to_error)?;
         self.has_earlier_rules = self.machine.has_earlier_rules(&snapshot.state);
         (self.position, self.next_membership) = (snapshot.position, None);
+        self.unchecked_snapshot = None;
         self.start_application(snapshot.setup, snapshot.membership);
         self.node.publish_height(self.position.height);
         Ok(())

@@ -1,5 +1,6 @@
 //! What a node does with finalized blocks.
 
+mod agreement;
 mod certifier;
 mod executor;
 mod key_generation;

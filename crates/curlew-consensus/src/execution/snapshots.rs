@@ -12,6 +12,7 @@ use super::BeaconSetup;
 use super::membership::MembershipState;
 use crate::block::Block;
 use crate::node::Node;
+use crate::storage::StoredSnapshot;
 
 /// Entry bytes after which a snapshot is taken early, which bounds the work of a restart.
 const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
@@ -67,18 +68,21 @@ impl Writer {
         Ok(())
     }
 
-    /// Writes the snapshot of the last executed block, after the previous snapshot. Cancel safe.
+    /// Counts the blocks until the next snapshot from the last executed one.
+    pub fn reset_interval(&mut self) {
+        self.since_snapshot = (0, 0);
+    }
+
+    /// Writes `snapshot` after the previous one. Cancel safe.
     pub async fn write_snapshot(
         &mut self,
         node: &Arc<Node>,
-        height: u64,
-        payload: Vec<u8>,
+        StoredSnapshot { height, scan_start, payload }: StoredSnapshot,
     ) -> io::Result<()> {
         if let Some(previous_write) = &mut self.snapshot_write {
             previous_write.await??;
         }
-        self.since_snapshot = (0, 0);
-        let (scan_start, node) = (node.chain.get_scan_start(&node.archive), node.clone());
+        let node = node.clone();
         self.snapshot_write = Some(tokio::task::spawn_blocking(move || {
             // Nothing below a snapshot is replayed, so its history must be durable first.
             node.archive.sync_all()?;

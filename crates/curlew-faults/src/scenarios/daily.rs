@@ -44,7 +44,7 @@ const MAX_DAY_COUNT: usize = 48;
 const MAX_LOST_HOLDER_COUNT: usize = 2;
 
 /// The latest closing balance of each member and currency.
-type Balances = BTreeMap<(MemberId, Currency), i128>;
+pub type Balances = BTreeMap<(MemberId, Currency), i128>;
 
 /// One firm is down and every auditor of another lies, so that most committees have a liar.
 pub async fn run_liar(testbed: &mut Testbed, lie: &str) -> anyhow::Result<()> {
@@ -135,6 +135,18 @@ pub async fn run_lost_committee(testbed: &mut Testbed) -> anyhow::Result<()> {
         }
     }
     bail!("each of {MAX_DAY_COUNT} committees overlaps too much; use more auditors")
+}
+
+/// Submits the payments and statements of the date at `index`, and closes it.
+pub async fn complete_day(
+    testbed: &mut Testbed,
+    index: usize,
+    balances: &mut Balances,
+) -> anyhow::Result<()> {
+    let date = get_date(index)?;
+    let (_, books) = submit_payments(testbed, date).await?;
+    submit_statements(testbed, date, &books, balances).await?;
+    close_day(testbed, date).await.map(drop)
 }
 
 /// Returns past dates in ascending order.

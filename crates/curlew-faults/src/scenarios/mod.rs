@@ -7,6 +7,7 @@ mod outages;
 mod reaudit;
 mod recovery;
 mod replicas;
+mod upgrades;
 mod verifiers;
 
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub(crate) const BASELINE_DURATION: Duration = Duration::from_secs(2);
 
 /// The groups whose variants each need a new cluster, because the ledger remembers their liars,
 /// roster changes and closed dates.
-const ISOLATED_GROUPS: [&str; 4] = ["churn", "daily", "reaudit", "verifiers"];
+const ISOLATED_GROUPS: [&str; 5] = ["churn", "daily", "reaudit", "upgrade", "verifiers"];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
@@ -55,6 +56,9 @@ enum Kind {
     TwoLyingFirms,
     LostCommittee,
     Reaudit(Option<&'static str>),
+    RollingUpgrade,
+    UnpreparedUpgrade,
+    Divergence(&'static str),
 }
 
 /// A sequence of faults and expectations.
@@ -121,6 +125,11 @@ impl Scenario {
         for lie in reaudit::LIES {
             add(format!("reaudit/{lie}"), Kind::Reaudit(Some(lie)));
         }
+        add("upgrade/rolling".into(), Kind::RollingUpgrade);
+        add("upgrade/unprepared".into(), Kind::UnpreparedUpgrade);
+        for behaviour in ["divergent-result", "divergent-state"] {
+            add(format!("upgrade/{behaviour}"), Kind::Divergence(behaviour));
+        }
         scenarios
     }
 
@@ -164,8 +173,14 @@ impl Scenario {
                     | Kind::ResharingLiar(_)
                     | Kind::DailyLiar(_)
                     | Kind::TwoLyingFirms
+                    | Kind::Divergence(_)
                     | Kind::Reaudit(Some(_))
             )
+    }
+
+    /// Whether the cluster starts with the previous release, and the nodes need the feature `next-protocol`.
+    pub fn is_upgrade(&self) -> bool {
+        self.get_group() == "upgrade"
     }
 
     /// The fewest gateway processes that each member needs.
@@ -214,6 +229,9 @@ impl Scenario {
             Kind::DailyCheater(cheat) => daily::run_cheater(testbed, cheat).await,
             Kind::TwoLyingFirms => daily::run_two_lying_firms(testbed).await,
             Kind::LostCommittee => daily::run_lost_committee(testbed).await,
+            Kind::RollingUpgrade => upgrades::run_rolling_upgrade(testbed).await,
+            Kind::UnpreparedUpgrade => upgrades::run_unprepared_upgrade(testbed).await,
+            Kind::Divergence(behaviour) => upgrades::run_divergence(testbed, behaviour).await,
             Kind::Reaudit(lie) => reaudit::run_reaudits(testbed, lie).await,
         }
     }

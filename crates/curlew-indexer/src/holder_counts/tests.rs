@@ -227,8 +227,10 @@ fn count_reads_no_further_blobs_for_a_longer_history() {
 #[test]
 fn repeated_reports_on_all_positions_cost_each_segment_a_bounded_recount() {
     let mut harness = Harness::new();
-    let start =
-        RosterChange::StartProtocolVersion { version: ProtocolVersion::V4, first_position: 1 };
+    let start = RosterChange::StartProtocolVersion {
+        version: ProtocolVersion::V4.into(),
+        first_position: 1,
+    };
     harness.network = harness.network.apply_changes(&[start]).unwrap();
     harness.add_batches(10 * 132);
     harness.finish_segment();

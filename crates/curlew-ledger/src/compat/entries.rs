@@ -26,7 +26,9 @@ impl Ledger {
             }
             EntryBody::Approval(approval) => output.maintenance.approvals.push(approval),
             EntryBody::Time(attestation) => output.maintenance.times.push(attestation.into()),
-            EntryBody::ActivationV3(it) => output.activations.push((ProtocolVersion::V3, it)),
+            EntryBody::ActivationV3(it) => {
+                output.activations.push((ProtocolVersion::V3.into(), it))
+            }
             _ => {}
         }
     }

@@ -15,6 +15,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::CampaignId;
 use curlew_messages::maintenance::{AuditorChange, Departure, JobId, RetirementWait, VaultReport};
 use curlew_messages::roster::{RosterChange, RosterError, Status};
+use curlew_messages::upgrade::ProtocolChange;
 use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ pub(super) enum MembershipError {
     EarlyRetirement,
     #[error("an epoch starts only when consensus reports it")]
     EarlyEpoch,
+    #[error("protocol versions are changed only by their own motions")]
+    ProtocolChange,
     #[error("members are added and removed only by their own motions")]
     MemberChange,
     #[error(
@@ -98,6 +101,9 @@ impl Membership {
         }) {
             return Err(MembershipError::EarlyEpoch);
         }
+        if changes.iter().any(|change| matches!(change, RosterChange::ChangeProtocol { .. })) {
+            return Err(MembershipError::ProtocolChange);
+        }
         if changes.iter().any(|change| {
             use RosterChange::{AddMember, DismissMember, DrainMember, RemoveMember, RetireMember};
             matches!(
@@ -124,6 +130,15 @@ impl Membership {
         let campaign = resharing.drain(context, leavers.clone());
         self.leavers.extend(leavers.into_iter().map(|id| (id, Leaver::Draining(campaign))));
         Ok(Some(campaign))
+    }
+
+    pub(super) fn change_protocol(
+        &mut self,
+        context: &Context<'_>,
+        change: ProtocolChange,
+    ) -> Result<(), MembershipError> {
+        let change = RosterChange::ChangeProtocol { change, first_position: context.next_position };
+        Ok(self.stage_changes(context, &[change]).map(drop)?)
     }
 
     /// Applies `change`, and returns the campaign that it starts at once, if any.

@@ -65,6 +65,9 @@ impl Services {
         match motion {
             Motion::Refresh => Ok(Some(self.resharing.refresh(context).0)),
             Motion::ConfirmDate(date) => self.days.confirm_date(date).map(|()| None),
+            Motion::ChangeProtocol(change) => {
+                to_result(self.membership.change_protocol(context, change).map(|()| None))
+            }
             Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
             Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
             Motion::ChangeSchedule(settings) => {

@@ -9,6 +9,7 @@ use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::Status;
 use curlew_messages::message::SealedCounter;
+use curlew_messages::upgrade::VersionReport;
 use curlew_messages::{Network, NodeId};
 
 use super::EntrySource;
@@ -81,6 +82,11 @@ pub trait Host: Archive + 'static {
         _request_id: u64,
         _counter: Option<SealedCounter>,
     ) {
+    }
+
+    /// Describes the releases of this node and its peers. A host without links to other releases has none.
+    fn get_version_report(&self) -> Option<VersionReport> {
+        None
     }
 
     /// Polls `task` until it ends, concurrently with the server.

@@ -228,6 +228,19 @@ impl<H: Host> Server<H> {
             Message::GetStatus => {
                 host.send_frame(peer, Message::Status(Box::new(host.get_status())).to_frame());
             }
+            Message::GetVersions { request_id }
+                if matches!(peer.to_identity(), NodeId::Operator(_)) =>
+            {
+                if let Some(report) = host.get_version_report() {
+                    host.send_frame(peer, Message::Versions { request_id, report }.to_frame());
+                }
+            }
+            #[cfg(feature = "next-protocol")]
+            Message::GetLaterHeight { request_id, known_height } => {
+                if let Some(height) = host.get_stored_height().map(|it| it.max(known_height)) {
+                    host.send_frame(peer, Message::Height { request_id, height }.to_frame());
+                }
+            }
             Message::GetHeight { request_id } => {
                 if let Some(height) = host.get_stored_height() {
                     host.send_frame(peer, Message::Height { request_id, height }.to_frame());

@@ -15,6 +15,10 @@ pub enum SkippableEvent {
     /// The hash of the ledger's state. Only the results of ledger nodes with equal states agree on it.
     #[tag(0)]
     StateDigest(Digest),
+    /// The batches that the ledger has ordered since the version started.
+    #[cfg(feature = "next-protocol")]
+    #[tag(1, V5)]
+    BatchCount(u64),
 }
 
 /// The encoding of a [`SkippableEvent`]. The result's digest covers these bytes, so a follower verifies

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
 use crate::genesis::Member;
 use crate::roster::RosterChanges;
+use crate::upgrade::ProtocolChange;
 use crate::{FirmId, codec};
 
 /// A change.
@@ -70,6 +71,10 @@ pub enum Motion {
     ),
     /// States that today is this date, and so confirms a step of the attested time to it.
     ConfirmDate(#[serde(deserialize_with = "codec::since_v4::deserialize_variant")] SettlementDate),
+    /// Advances a rolling upgrade.
+    ChangeProtocol(
+        #[serde(deserialize_with = "codec::since_v4::deserialize_variant")] ProtocolChange,
+    ),
 }
 
 impl Motion {

@@ -107,7 +107,9 @@ impl Roster {
         check_keys(&keys)?;
         // The keys in force withdraw a pending rotation, which would otherwise block all others.
         let has_keys = |it: &LedgerNode| it.firm == id && [it.ledger_key, it.consensus_key] == keys;
-        let is_withdrawal = self.protocol_version.config().allows_repeated_roster_changes
+        let is_withdrawal = crate::ProtocolVersion::from_number(self.versions.protocol_version)
+            .config()
+            .allows_repeated_roster_changes
             && self.epoch.nodes.iter().any(has_keys)
             && !self.list_ledger_nodes().iter().any(has_keys);
         if !is_withdrawal {

@@ -121,7 +121,7 @@ async fn drive_auditor(
         router.update_roster(now_ms, auditor.network());
         deliver_tunnel_events(now_ms, &mut router, &mut auditor);
         auditor.handle_timeout(now_ms);
-        roster.update_roster(auditor.network());
+        roster.update_roster(auditor.network())?;
         maintenance.inputs.send_inputs(auditor.poll_job_inputs());
         if let Some(mut request) = auditor.poll_store_request() {
             request.commands = hooks.filter_store_commands(request.commands);

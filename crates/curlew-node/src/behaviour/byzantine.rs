@@ -13,8 +13,11 @@ use curlew_auditor::byzantine::{FaultyAuditor, FaultyJobRunner, JobLie};
 use curlew_consensus::Misbehavior;
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::{Job, JobOutput};
-use curlew_messages::NodeId;
+use curlew_ledger::BlockInput;
 use curlew_messages::byzantine::Behaviour;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::{Motion, Proposal};
+use curlew_messages::{NodeId, codec};
 use curlew_store::vault::Vault;
 use tokio::sync::watch;
 use tracing::warn;
@@ -32,6 +35,10 @@ enum Fault {
     JobRunner(Arc<(FaultyJobRunner, Once)>),
     Member(Arc<FaultyMember>),
     Ledger(Misbehavior),
+    /// A defect of a release, which the approval of a refresh triggers: it ignores that block's entries.
+    DivergentResult,
+    /// Like [`Self::DivergentResult`], but it only records a proposer that does not exist.
+    DivergentState,
 }
 
 impl Fault {
@@ -42,7 +49,11 @@ impl Fault {
         warn!(behaviour = name, "this node deviates from the protocol");
         let Identity { network, node, keystore } = identity.clone();
         if let NodeId::Ledger(_) = node {
-            return Ok(Self::Ledger(serde_json::from_value(name.replace('-', "_").into())?));
+            return Ok(match name {
+                "divergent-result" => Self::DivergentResult,
+                "divergent-state" => Self::DivergentState,
+                _ => Self::Ledger(serde_json::from_value(name.replace('-', "_").into())?),
+            });
         }
         if let Ok(lie) = name.parse() {
             let faulty = FaultyJobRunner { network, keystore, lie };
@@ -141,9 +152,29 @@ impl Hooks {
         }
     }
 
+    pub(crate) fn alter_block<'a>(&self, block: BlockInput<'a>) -> BlockInput<'a> {
+        let approves_refresh = |bytes: &Bytes| {
+            matches!(codec::decode(bytes), Ok(Entry { body: EntryBody::ApprovalRequest(it), .. })
+                if it.proposal == Proposal::Motion(Motion::Refresh))
+        };
+        match *self.fault.borrow() {
+            Fault::DivergentResult if block.entries.iter().any(approves_refresh) => {
+                BlockInput { entries: &[], ..block }
+            }
+            Fault::DivergentState if block.entries.iter().any(approves_refresh) => {
+                BlockInput { proposer: block.proposer + 1000, ..block }
+            }
+            _ => block,
+        }
+    }
+
     pub(crate) fn configure_consensus(&self, config: &mut curlew_consensus::Config) {
         if let Fault::Ledger(misbehavior) = *self.fault.borrow() {
             config.misbehavior = Some(misbehavior);
+        }
+        // A snapshot is then due between the divergence and the next state digest.
+        if let Fault::DivergentState = *self.fault.borrow() {
+            config.snapshot_interval_blocks = 1;
         }
     }
 }

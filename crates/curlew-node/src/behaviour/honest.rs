@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_auditor::StoreCommand;
 use curlew_gateway::{Job, JobOutput};
+use curlew_ledger::BlockInput;
 use curlew_messages::NodeId;
 use curlew_store::vault::Vault;
 
@@ -38,6 +39,10 @@ impl Hooks {
 
     pub(crate) fn run_job(&self, job: Job) -> JobOutput {
         job.run(&self.0.network, &*self.0.keystore)
+    }
+
+    pub(crate) fn alter_block<'a>(&self, block: BlockInput<'a>) -> BlockInput<'a> {
+        block
     }
 
     pub(crate) fn configure_consensus(&self, _config: &mut curlew_consensus::Config) {}

@@ -169,7 +169,7 @@ impl Driver {
         mut events: Events<NodeId>,
         mut monitor: Monitor,
         poll_interval: Option<PollInterval>,
-    ) -> Result<(), GatewayError> {
+    ) -> anyhow::Result<()> {
         let (mut cleanup_due_ms, mut query_due_ms) = (0, 0);
         // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
         // than necessary is kept.
@@ -199,6 +199,7 @@ impl Driver {
                 self.gateway.read_barrier_mut().request_query();
             }
             self.gateway.handle_timeout(now_ms)?;
+            self.roster.update_roster(self.gateway.network())?;
             self.publish_output(now_ms);
             if let Some(poll_interval) = &poll_interval {
                 let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;
@@ -250,7 +251,6 @@ impl Driver {
     }
 
     fn publish_output(&mut self, now_ms: u64) {
-        self.roster.update_roster(self.gateway.network());
         self.start_jobs();
         self.router.update_roster(now_ms, self.gateway.network());
         self.router.poll_events().into_iter().for_each(|it| self.gateway.handle_tunnel_event(it));

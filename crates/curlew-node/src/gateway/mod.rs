@@ -221,7 +221,7 @@ async fn serve_gateway(
     tokio::select! {
         result = drain => result,
         Some(result @ (Err(_) | Ok(Err(_)))) = advice_writer.join_next() => Ok(result??),
-        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
+        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => result?,
         true = async { networks.wait_for(|it| !it.is_current(NodeId::Gateway(member))).await.is_ok() } => {
             info!("the member has left the network, so its gateway stops");
             Ok(())

@@ -6,7 +6,7 @@ use std::sync::mpsc::SyncSender;
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_consensus::Handle;
+use curlew_consensus::{Dispute, Handle};
 use curlew_ledger::server::{Archive, EntrySource, Host, Server};
 use curlew_ledger::witness::WitnessInput;
 use curlew_messages::announcement::AnnouncementFrames;
@@ -15,7 +15,8 @@ use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
 use curlew_messages::message::SealedCounter;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::upgrade::{DisputedResult, VersionReport};
+use curlew_messages::{Network, NodeId, ProtocolVersion};
 use curlew_transport::{Endpoint, Event, Events};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -125,7 +126,22 @@ impl Host for ProcessHost {
     }
 
     fn send_to_witness(&self, input: WitnessInput) {
-        let _ = self.witness_entries.try_send(input);
+        // The view of a node that has diverged may be wrong.
+        if !self.consensus.get_dispute().is_some_and(|it| it.is_outvoted) {
+            let _ = self.witness_entries.try_send(input);
+        }
+    }
+
+    fn get_version_report(&self) -> Option<VersionReport> {
+        let mut peers = self.endpoint.list_peer_versions();
+        peers.retain(|(peer, _)| {
+            matches!(peer.to_identity(), NodeId::Auditor(_) | NodeId::Gateway(_))
+        });
+        let dispute =
+            (self.consensus.get_dispute()).map(|Dispute { height, digest, is_signed, .. }| {
+                DisputedResult { height, digest, is_signed }
+            });
+        Some(VersionReport { latest_version: ProtocolVersion::LATEST.into(), peers, dispute })
     }
 
     fn swap_advice_counter(&self, peer: NodeId, request_id: u64, counter: Option<SealedCounter>) {

@@ -20,7 +20,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconShare;
-use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, StateMachine};
+use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, SigningRule, StateMachine};
 use curlew_crypto::Digest;
 use curlew_ledger::server::Server;
 use curlew_ledger::witness::LedgerView;
@@ -33,9 +33,9 @@ use curlew_messages::protocol::ProtocolVersion;
 use curlew_messages::{FirmId, Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
-use tracing::info;
+use tracing::{info, warn};
 
-use self::activation::request_activation;
+use self::activation::{UNPREPARED_RELEASE, get_signing_rule, request_activation};
 pub(crate) use self::history_marker::HistoryMarker;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
@@ -71,7 +71,8 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     info!(name = identity.get_name(), "starting");
     let mut consensus_config = configure_consensus(&config, &identity, firm);
     consensus_config.min_block_interval = Duration::from_millis(config.block_interval_ms);
-    Hooks::start(&identity, directory)?.configure_consensus(&mut consensus_config);
+    let hooks = Hooks::start(&identity, directory)?;
+    hooks.configure_consensus(&mut consensus_config);
     let policies = PolicyFiles::new(directory.join("policies"));
     let segments = SegmentStore::new(Arc::new(SegmentDirectory(directory.join("segments"))));
     let (derived, served) = ((policies.clone(), segments.clone()), segments.clone());
@@ -86,6 +87,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let (announcement_sender, announcements) = watch::channel(AnnouncementFrames::default());
     let (attestation_sender, attestations) = watch::channel(BTreeMap::new());
     let state_machine = ReplicaAdapter {
+        hooks,
         release_attestations: attestation_sender,
         announcements: announcement_sender,
         views: view_sender,
@@ -104,11 +106,11 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let encode_remainder = move || metrics_source.encode_metrics();
         let monitor =
             Monitor::start_with(config.node.monitoring_address, registry, encode_remainder).await?;
-        tokio::spawn(report_status(consensus.clone(), segments.clone(), monitor));
+        tokio::spawn(report_status(consensus.clone(), network.clone(), segments.clone(), monitor));
         let marker = HistoryMarker::new(&config.node, &identity.network);
         tokio::spawn(marker.record_start(consensus.clone()));
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
-        tokio::spawn(roster.follow_ledger(network.clone()));
+        let roster = tokio::spawn(roster.follow_ledger(network.clone()));
         let (witness_entries, entries) = mpsc::channel(witness::MAX_QUEUED_ENTRY_COUNT);
         let witness = WitnessDriver {
             views,
@@ -127,13 +129,6 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             consensus.clone(),
             Arc::clone(&time_gate),
         ));
-        tokio::spawn(request_activation(
-            firm,
-            network.clone(),
-            keystore.clone(),
-            attestations,
-            consensus.clone(),
-        ));
         let host = ProcessHost {
             advice_counters: start_counter_store(&config.node.data_directory, endpoint.clone())?,
             consensus,
@@ -148,6 +143,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let host = Arc::new(host);
         tokio::spawn(policies.run_repair(host.clone()));
         start_archiver(firm, keystore.clone(), host.clone())?;
+        tokio::spawn(request_activation(firm, keystore.clone(), attestations, host.clone()));
         tokio::spawn(run_pruning(host.clone()));
         let backfill = run_backfill(host.clone());
         tokio::spawn(run_server(
@@ -157,16 +153,30 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         ));
         tokio::select! {
             Err(error) = witness => Err(error),
+            Ok(Err(error)) = roster => Err(error),
             Err(error) = backfill => Err(error).context("cannot store a segment"),
             result = wait_for_shutdown() => result,
         }
     })?
 }
 
-async fn report_status(consensus: Handle, segments: Arc<SegmentStore>, mut monitor: Monitor) {
-    let clock = Clock::start();
+async fn report_status(
+    consensus: Handle,
+    network: watch::Receiver<Arc<Network>>,
+    segments: Arc<SegmentStore>,
+    mut monitor: Monitor,
+) {
+    let (clock, mut is_unprepared) = (Clock::start(), false);
     loop {
         let status = consensus.get_status();
+        let rule = get_signing_rule(network.borrow().versions(), ProtocolVersion::LATEST.into());
+        let was_unprepared = std::mem::replace(
+            &mut is_unprepared,
+            rule == SigningRule::Never && status.is_voting && !status.is_behind,
+        );
+        if is_unprepared && !was_unprepared {
+            warn!("{UNPREPARED_RELEASE}");
+        }
         let readiness = match status {
             _ if status.lacks_history => Err(
                 "the node waits for one that has the ledger's history; in a new network, it needs the file first-start beside its key",
@@ -174,6 +184,10 @@ async fn report_status(consensus: Handle, segments: Arc<SegmentStore>, mut monit
             _ if !status.is_member => Err("the current epoch does not include the node's key"),
             _ if !status.is_voting => Err("the node has yet to confirm that its disk is current"),
             _ if status.height == 0 => Err("the node has no certified block"),
+            _ if is_unprepared => Err(UNPREPARED_RELEASE),
+            _ if consensus.get_dispute().is_some_and(|it| it.is_outvoted) => Err(
+                "the node's result differs from that of the others; see `curlew protocol status`",
+            ),
             _ if status.is_behind => {
                 Err("the node is behind the other ledger nodes, or cannot reach them")
             }
@@ -207,6 +221,7 @@ async fn report_status(consensus: Handle, segments: Arc<SegmentStore>, mut monit
 
 /// Connects the [`Replica`] to consensus, and publishes its state to the other threads.
 struct ReplicaAdapter {
+    hooks: Hooks,
     replica: Replica,
     status: watch::Sender<Status>,
     views: watch::Sender<Arc<LedgerView>>,
@@ -218,7 +233,7 @@ struct ReplicaAdapter {
 }
 
 impl ReplicaAdapter {
-    /// Makes the roster, the policy in force and the latest segment available to the server.
+    /// Makes the policy in force and the latest segment available to the server.
     fn publish_state(&self) {
         // The file precedes the block's certificate, so a follower that sees the block finds it.
         if let Some((policy, content)) = self.replica.ledger.policy() {
@@ -226,25 +241,37 @@ impl ReplicaAdapter {
         }
         self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
         self.segments.set_history_queries(self.replica.ledger.list_history_queries());
-        if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
-            self.network.send_replace(self.replica.ledger.network().clone());
-        }
         if self.replica.ledger.network().protocol_version() < ProtocolVersion::LATEST {
             let attestations = self.replica.ledger.release_attestations();
             self.release_attestations.send_replace(attestations.clone());
         }
     }
+
+    /// The roster is stored and can end rollbacks, so its block must be certified.
+    fn publish_roster(&self) {
+        if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
+            self.network.send_replace(self.replica.ledger.network().clone());
+        }
+    }
 }
 
 impl StateMachine for ReplicaAdapter {
+    fn get_signing_rule(&self) -> SigningRule {
+        get_signing_rule(self.replica.ledger.network().versions(), ProtocolVersion::LATEST.into())
+    }
+
+    fn is_state_digest_due(&self) -> bool {
+        self.replica.ledger.is_state_digest_due()
+    }
+
     fn prepare(&mut self, entries: &[Bytes]) {
         self.replica.ledger.prepare(entries);
     }
 
     fn execute(&mut self, block: &OrderedBlock) -> Execution {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = *block;
-        let execution =
-            self.replica.execute_block(epoch, BlockInput { height, proposer, elapsed_ms, entries });
+        let input = self.hooks.alter_block(BlockInput { height, proposer, elapsed_ms, entries });
+        let execution = self.replica.execute_block(epoch, input);
         self.publish_state();
         Execution {
             digest: execution.result.compute_digest(),
@@ -262,6 +289,7 @@ impl StateMachine for ReplicaAdapter {
     }
 
     fn publish_beacon(&mut self, beacon: Digest) {
+        self.publish_roster();
         self.replica.publish_audience(beacon);
     }
 
@@ -289,6 +317,7 @@ impl StateMachine for ReplicaAdapter {
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), RestoreError> {
         self.replica.ledger.restore_snapshot(snapshot)?;
+        self.publish_roster();
         self.publish_state();
         Ok(())
     }

@@ -34,7 +34,7 @@ fn latest_version_needs_the_attestations_of_more_than_f_ledger_nodes_in_one_entr
             )
         }));
         let body = EntryBody::Activation(
-            ProtocolVersion::LATEST,
+            ProtocolVersion::LATEST.into(),
             Activation { firm: FirmId(0), attestations },
         );
         simulation.add_entry(fixture.sign_entry(body));
@@ -68,7 +68,10 @@ fn attestations_of_version_3_start_no_later_version() {
     }));
     let activation = Activation { firm: FirmId(0), attestations };
     for (body, expected) in [
-        (EntryBody::Activation(ProtocolVersion::V4, activation.clone()), ProtocolVersion::V2),
+        (
+            EntryBody::Activation(ProtocolVersion::V4.into(), activation.clone()),
+            ProtocolVersion::V2,
+        ),
         (EntryBody::ActivationV3(activation), ProtocolVersion::V3),
     ] {
         simulation.add_entry(simulation.fixture().sign_entry(body));

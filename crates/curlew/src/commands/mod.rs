@@ -20,6 +20,7 @@ mod member;
 mod node;
 mod payments;
 mod policy;
+mod protocol;
 mod reaudit;
 mod reaudit_dates;
 mod rotation;
@@ -96,6 +97,9 @@ enum Command {
     /// Change or show the refresh and checkpoint intervals and the retention period
     #[command(subcommand)]
     Schedule(schedule::ScheduleCommand),
+    /// Upgrade the network without a stop, and show which nodes lag
+    #[command(subcommand)]
+    Protocol(protocol::ProtocolCommand),
     /// Show the ledger's roster, resharing campaigns, pending policy changes and motions
     Status(arguments::OperatorArguments),
     /// Let checkpoints continue without transactions that have lost their holders
@@ -238,6 +242,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Reaudit(arguments) => reaudit::run_reaudit(arguments, output).await,
         Command::Refresh(arguments) => maintenance::run_refresh(arguments, table).await,
         Command::Schedule(command) => schedule::run_schedule_command(command, table).await,
+        Command::Protocol(command) => protocol::run_protocol_command(command, table).await,
         Command::WriteOff(arguments) => write_off::run_write_off(arguments, table).await,
         Command::Status(arguments) => maintenance::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))

@@ -28,10 +28,12 @@ async fn expect_clean_run_with_firms(selection: &str, firm_count: usize, auditor
         seed: 1,
         executable: env!("CARGO_BIN_EXE_curlew").into(),
         command_executable: env!("CARGO_BIN_EXE_curlew").into(),
+        previous_executable: std::env::var_os("CURLEW_PREVIOUS_EXECUTABLE").map(Into::into),
         parent_directory: std::env::temp_dir(),
         keeps_failures: false,
     };
     let report = run_scenarios(&Scenario::select(selection).unwrap(), &options).await.unwrap();
+    println!("{report}");
     assert!(report.failures.is_empty(), "{report}");
 }
 
@@ -62,4 +64,18 @@ async fn promises_hold_with_a_lost_firm_and_with_colluding_liars() {
 #[tokio::test]
 async fn member_and_three_firms_of_liars_forge_no_pass() {
     expect_clean_run_with_firms("verifiers/withholder,verifiers/forged-pass", 10, 1).await;
+}
+
+/// Like the next test, it needs the `curlew` of a default build in `CURLEW_PREVIOUS_EXECUTABLE`.
+#[cfg(feature = "next-protocol")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_upgrade_keeps_the_promises_through_faults_and_rollbacks() {
+    expect_clean_run("upgrade/rolling", 2).await;
+}
+
+#[cfg(all(feature = "next-protocol", feature = "byzantine"))]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_that_is_unprepared_or_diverges_halts_until_its_rollback() {
+    let selection = "upgrade/unprepared,upgrade/divergent-result,upgrade/divergent-state";
+    expect_clean_run_with_firms(selection, 12, 1).await;
 }

@@ -92,6 +92,9 @@ pub const OTHER_OPERATOR_COMMANDS: &[&str] = &[
     "day cut-off DATE",
     "day close DATE",
     "day confirm DATE",
+    "protocol prepare 5",
+    "protocol activate 5",
+    "protocol require 4",
     "refresh",
     "write-off 1",
 ];
@@ -114,6 +117,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "validate",
     "verify",
     "screen",
+    // It reports on a halted ledger too, and says so unless a quorum confirms its roster.
+    "protocol status",
     "web",
     "bench",
     "generate",

@@ -58,6 +58,8 @@ impl From<State> for crate::State {
             outdated_epoch: 0,
             segments: Default::default(),
             share_counts: Default::default(),
+            #[cfg(feature = "next-protocol")]
+            batch_count: 0,
             maintenance: old.maintenance.into(),
         }
     }

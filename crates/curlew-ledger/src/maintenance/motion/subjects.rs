@@ -9,6 +9,7 @@ use curlew_messages::maintenance::{
     ApprovalOutcome, ApprovalRequest, AuditorChange, Departure, Motion, Setting,
 };
 use curlew_messages::roster::RosterChange;
+use curlew_messages::upgrade::ProtocolChange;
 use curlew_messages::{Network, NodeId, codec};
 use serde::Serialize;
 
@@ -144,6 +145,14 @@ impl StateView<'_> {
             &mut Motion::RemoveMember(member) => {
                 let is_in_force = RosterChange::RemoveMember(member).is_in_force(network);
                 keep(Item::new(Subject::MemberDeparture(member), &(), is_in_force));
+            }
+            &mut Motion::ChangeProtocol(change) => {
+                let subject = match change {
+                    ProtocolChange::Require(_) => Subject::MemberVersion,
+                    _ => Subject::Upgrade,
+                };
+                let versions = network.versions();
+                keep(Item::new(subject, &change, versions.apply_change(change) == Ok(versions)));
             }
             &mut Motion::ConfirmDate(date) => {
                 let subject = Subject::CurrentDate(date);

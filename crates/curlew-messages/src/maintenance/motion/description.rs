@@ -10,6 +10,7 @@ use crate::genesis::{Auditor, Member};
 use crate::maintenance::reaudit::RuleVersion;
 use crate::maintenance::{AuditorChange, Departure, Schedule, Setting};
 use crate::roster::RosterChange;
+use crate::upgrade::ProtocolChange;
 use crate::{FirmId, Network, NodeId};
 
 /// Bounds a status, since one firm can propose motions as large as an entry.
@@ -26,6 +27,7 @@ impl Motion {
             Self::ChangeSchedule(settings) => describe_settings(settings),
             Self::CloseDay(date) => format!("close day {date}"),
             Self::ConfirmDate(date) => format!("confirm that today is {date}"),
+            &Self::ChangeProtocol(change) => describe_protocol_change(change),
             Self::CutOffDay(date) => format!("cut off day {date}"),
             Self::ChangeRoster(changes) => {
                 changes.0.iter().map(|change| describe_roster_change(network, change)).join("; ")
@@ -73,6 +75,19 @@ impl Motion {
             text.replace_range(text.floor_char_boundary(MAX_DESCRIPTION_BYTES).., "...");
         }
         text
+    }
+}
+
+fn describe_protocol_change(change: ProtocolChange) -> String {
+    match change {
+        ProtocolChange::Prepare(version) => format!("prepare protocol version {version}"),
+        ProtocolChange::Activate { version, is_forced } => {
+            format!(
+                "activate protocol version {version}{}",
+                if is_forced { ", forced" } else { "" }
+            )
+        }
+        ProtocolChange::Require(version) => format!("require protocol version {version}"),
     }
 }
 
@@ -159,6 +174,7 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
             )
         }
         RosterChange::StartEpoch(epoch) => format!("start ledger epoch {epoch}"),
+        &RosterChange::ChangeProtocol { change, .. } => describe_protocol_change(change),
         RosterChange::StartLanes => "draw committees in lanes".to_owned(),
         RosterChange::StartRevisedRules { .. } => "start the revised ledger rules".to_owned(),
         RosterChange::StartProtocolVersion { version, .. } => {

@@ -172,7 +172,10 @@ fn reaudit_from_before_the_upgrade_is_repeatable_after_a_change_of_the_other_rul
         ReleaseAttestation::sign(&chain.fixture.network, ProtocolVersion::LATEST, firm, &*keystore)
     }));
     let activation = Activation { firm: FirmId(0), attestations };
-    execute_entries(&mut chain, vec![EntryBody::Activation(ProtocolVersion::LATEST, activation)]);
+    execute_entries(
+        &mut chain,
+        vec![EntryBody::Activation(ProtocolVersion::LATEST.into(), activation)],
+    );
     chain.advance_time(&[0; 2]);
 
     chain.pass_command(&Command::Limits(vec![create_limit_row(1)]));
