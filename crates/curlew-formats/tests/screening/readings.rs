@@ -212,3 +212,10 @@ fn plain_list_counts_its_names_and_identifiers() {
 fn known_issue_plain_line_of_a_bank_is_no_person() {
     assert_matches(&read_list("Deutsche Snipe Bank").unwrap(), "", "Deutsche Bank");
 }
+
+/// `Exampleflot, Ivan` has the same syntax, and must match a listed `Exampleflot JSC`.
+#[test]
+#[should_panic(expected = "Castillo, Maria del Carmen")]
+fn known_issue_family_name_before_given_names_is_no_company() {
+    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
+}

@@ -223,6 +223,24 @@ fn auditor_runs_on_only_one_of_a_volume_and_its_snapshot() {
     }
 }
 
+/// The volume then looks like a backup that has overwritten the later files.
+#[test]
+#[should_panic(expected = "the auditor runs on both the snapshot and the volume")]
+fn known_issue_auditor_runs_on_only_one_of_a_volume_and_its_equal_snapshot() {
+    let cluster = start_cluster();
+    let node = stop_node(&cluster, "f01-a1");
+    let (directory, volume) = (node.data_directory(), cluster.get_path("volume"));
+    copy_directory(&directory, &volume).unwrap();
+    start_node(&cluster, &node, "").expect_success();
+    cluster.run_command("refresh --wait").expect_success();
+    stop_node(&cluster, &node.name);
+    list_files(&directory).unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
+    copy_directory(&volume, &directory).unwrap();
+    start_node(&cluster, &node, "");
+    let is_running = node.pid_file().read_pid().unwrap().is_some();
+    assert!(!is_running, "the auditor runs on both the snapshot and the volume");
+}
+
 #[test]
 fn old_disk_is_repaired_unattended_however_often_it_is_restored() {
     let cluster = start_cluster();
