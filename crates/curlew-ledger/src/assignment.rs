@@ -61,8 +61,12 @@ impl IndexedAssignment {
         self.holders.iter().zip(sets).map(|(&(auditor, held), set)| (auditor, held - set))
     }
 
-    /// Returns the transactions that `sets` lacks for more than `seat_count` of their holders.
-    pub(crate) fn find_incomplete(&self, sets: &[IndexSet], seat_count: usize) -> IndexSet {
-        IndexSet::find_common(self.list_missing(sets).map(|(_, missing)| missing), seat_count + 1)
+    /// Returns the transactions that `sets` lacks for more than `SEAT_COUNT` of their holders.
+    pub(crate) fn find_incomplete<const SEAT_COUNT: usize>(&self, sets: &[IndexSet]) -> IndexSet {
+        let (mut levels, mut incomplete) = ([IndexSet::default(); SEAT_COUNT], IndexSet::default());
+        for (&(_, held), &set) in self.holders.iter().zip(sets) {
+            incomplete |= (held - set).add_to_levels(&mut levels);
+        }
+        incomplete
     }
 }

@@ -144,10 +144,11 @@ impl Verifications {
     /// Counts the seats that `substitute` verified for committees without its firm, and returns
     /// whether any was new. Seven verified seats, 6 of them acknowledged, are thus of 7 firms.
     pub(crate) fn add_attestation(&mut self, substitute: AuditorId, item: &Attestation) -> bool {
-        let (assignment, mut sets) = (&self.assignment, self.assignment.create_holder_sets());
+        let assignment = &self.assignment;
         if !assignment.lane_auditors.contains(&substitute) {
             return false;
         }
+        let mut sets = assignment.create_holder_sets();
         let (_, held) = assignment.find_holder(substitute).unwrap_or_default();
         for (index, seat) in item.seats.iter() {
             if let Some(committee) =
@@ -185,10 +186,10 @@ impl Verifications {
             verified[holder_index] |= indices;
         }
         if is_new && backers.len() >= ACCEPTANCE_QUORUM {
-            *stored = admitted - assignment.find_incomplete(acknowledged, SPARE_SEAT_COUNT);
+            *stored = admitted - assignment.find_incomplete::<SPARE_SEAT_COUNT>(acknowledged);
             *accepted = match assignment.requires_seven_verifiers() {
-                true => *stored - assignment.find_incomplete(verified, 0),
-                false => *stored,
+                true if !stored.is_empty() => *stored - assignment.find_incomplete::<0>(verified),
+                _ => *stored,
             };
         }
         if !stored.is_empty() {
@@ -268,8 +269,8 @@ impl Verifications {
     /// Whether the chosen root is the only one that any order of acknowledgements can choose.
     pub(crate) fn is_root_exclusive(&self) -> bool {
         self.get_chosen_candidate().is_some_and(|chosen| {
-            let spare_count = COMMITTEE_SIZE - EXCLUSIVE_SEAT_COUNT;
-            let incomplete = self.assignment.find_incomplete(&chosen.acknowledged, spare_count);
+            const SPARE_COUNT: usize = COMMITTEE_SIZE - EXCLUSIVE_SEAT_COUNT;
+            let incomplete = self.assignment.find_incomplete::<SPARE_COUNT>(&chosen.acknowledged);
             (incomplete & self.admitted).is_empty()
         })
     }

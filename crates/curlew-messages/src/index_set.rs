@@ -2,9 +2,11 @@
 
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
+use curlew_crypto::COMMITTEE_SIZE;
 use curlew_rules::Outcome;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// The most transactions in one batch.
 pub const MAX_BATCH_SIZE: usize = 512;
@@ -52,6 +54,7 @@ impl IndexSet {
     }
 
     /// The index after the highest one, or 0.
+    #[inline]
     pub fn end(&self) -> usize {
         let last_word = self.0.iter().rposition(|&word| word != 0);
         last_word.map_or(0, |last| 64 * last + self.0[last].ilog2() as usize + 1)
@@ -78,21 +81,28 @@ impl IndexSet {
 
     /// Returns the indices that are in at least `count` of `sets`. `count` is positive.
     pub fn find_common(sets: impl IntoIterator<Item = Self>, count: usize) -> Self {
-        let mut levels = vec![Self::default(); count];
-        sets.into_iter().for_each(|set| set.add_to_levels(&mut levels));
+        let mut levels = SmallVec::<[Self; COMMITTEE_SIZE]>::from_elem(Self::default(), count);
+        sets.into_iter().for_each(|set| _ = set.add_to_levels(&mut levels));
         levels[count - 1]
     }
 
     /// Counts this set in `levels`, whose element `n` has the indices of more than `n` counted sets.
+    /// Returns its indices that were in the last level already.
     #[inline]
-    pub fn add_to_levels(self, levels: &mut [Self]) {
-        let add = |carried, level: &mut Self| std::mem::replace(level, *level | carried) & carried;
-        levels.iter_mut().fold(self, add);
+    pub fn add_to_levels(self, levels: &mut [Self]) -> Self {
+        let mut carried = self;
+        for level in levels {
+            (*level, carried) = (*level | carried, *level & carried);
+        }
+        carried
     }
 
-    #[inline]
-    fn combine(self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
-        Self(std::array::from_fn(|index| operation(self.0[index], other.0[index])))
+    #[inline(always)]
+    fn combine(mut self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
+        for index in 0..WORD_COUNT {
+            self.0[index] = operation(self.0[index], other.0[index]);
+        }
+        self
     }
 }
 
@@ -149,8 +159,9 @@ impl Serialize for IndexSet {
         if serializer.is_human_readable() {
             return serializer.collect_seq(self.iter());
         }
-        let length = self.end().div_ceil(8);
-        serializer.serialize_bytes(&self.0.map(u64::to_le_bytes).as_flattened()[..length])
+        let mut words = self.0;
+        words.iter_mut().for_each(|word| *word = word.to_le());
+        serializer.serialize_bytes(&bytemuck::bytes_of(&words)[..self.end().div_ceil(8)])
     }
 }
 
@@ -165,10 +176,14 @@ impl<'de> Deserialize<'de> for IndexSet {
             return is_valid.then(|| indices.into_iter().collect()).ok_or_else(create_error);
         }
         let bitmap = <&[u8]>::deserialize(deserializer)?;
-        let mut words = [[0; 8]; WORD_COUNT];
-        let prefix = words.as_flattened_mut().get_mut(..bitmap.len()).ok_or_else(create_error)?;
-        prefix.copy_from_slice(bitmap);
-        Ok(Self(words.map(u64::from_le_bytes)))
+        let mut words = [0; WORD_COUNT];
+        // Most sets of failures are empty.
+        if !bitmap.is_empty() {
+            let prefix = bytemuck::bytes_of_mut(&mut words).get_mut(..bitmap.len());
+            prefix.ok_or_else(create_error)?.copy_from_slice(bitmap);
+            words.iter_mut().for_each(|word| *word = u64::from_le(*word));
+        }
+        Ok(Self(words))
     }
 }
 

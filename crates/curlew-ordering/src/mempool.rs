@@ -103,7 +103,8 @@ pub struct Mempool {
     /// What each party may still add to the blocks.
     pub quotas: StorageQuotas,
     local: VecDeque<LocalEntry>,
-    local_by_digest: HashMap<Digest, Bytes>,
+    /// Each entry of `local`, with whether it has only been submitted as a broadcast.
+    local_by_digest: HashMap<Digest, (Bytes, bool)>,
     local_size: Size,
     client_sizes: HashMap<u32, Size>,
     /// The view that was last forwarded to, and how much it has been sent.
@@ -125,7 +126,10 @@ impl Mempool {
         now: Instant,
     ) -> Result<(), SubmitError> {
         let is_broadcast = source.is_some_and(|source| source.is_broadcast);
-        if !is_broadcast && self.local_by_digest.contains_key(&entry.digest) {
+        if let Some((_, was_broadcast @ true)) = self.local_by_digest.get_mut(&entry.digest)
+            && !is_broadcast
+        {
+            *was_broadcast = false;
             let copies = self.local.iter_mut().filter(|local| local.entry.digest == entry.digest);
             copies.for_each(|local| local.unforwarded_block_count = 0);
         }
@@ -151,7 +155,7 @@ impl Mempool {
             return Err(SubmitError::MempoolFull);
         }
         self.local_size = local_size;
-        self.local_by_digest.insert(entry.digest, entry.bytes.clone());
+        self.local_by_digest.insert(entry.digest, (entry.bytes.clone(), is_broadcast));
         self.local.push_back(LocalEntry {
             entry,
             forwarded_view: 0,
@@ -189,7 +193,7 @@ impl Mempool {
 
     /// Returns the submitted entry with `digest`.
     pub fn find_local_entry(&self, digest: &Digest) -> Option<Bytes> {
-        self.local_by_digest.get(digest).cloned()
+        self.local_by_digest.get(digest).map(|(bytes, _)| bytes.clone())
     }
 
     /// Returns the submitted entries that are in no block yet, newest first.
