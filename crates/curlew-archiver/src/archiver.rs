@@ -103,7 +103,7 @@ impl Archiver {
         if now_ms < self.retry_ms {
             return false;
         }
-        let error = match upkeep.and_then(|()| self.build_segment(source)) {
+        let error = match upkeep.and_then(|()| self.build_segment(now_ms, source)) {
             Ok(has_built) => {
                 self.warning_ms = None;
                 self.answer_queries(now_ms, source);
@@ -142,9 +142,9 @@ impl Archiver {
         self.outbox.take()
     }
 
-    /// The builder exists once it has every executed block.
+    /// A builder has every executed block, unless its segment has ended.
     fn answer_queries(&mut self, now_ms: u64, source: &dyn BlockSource) {
-        let Some(builder) = &self.builder else { return };
+        let Some(builder) = self.builder.as_ref().filter(|it| it.ending.is_none()) else { return };
         let (firm, queries) = (self.firm, self.store.list_history_queries());
         let answers = self.query_responder.answer_queries(now_ms, queries, &builder.replay, source);
         let reports =
@@ -202,7 +202,7 @@ impl Archiver {
     }
 
     /// Adds the available blocks to the next segment, and returns whether they have completed it.
-    fn build_segment(&mut self, source: &dyn BlockSource) -> io::Result<bool> {
+    fn build_segment(&mut self, now_ms: u64, source: &dyn BlockSource) -> io::Result<bool> {
         let index = self.get_next_index();
         let certified_count = self.store.get_latest_segment().map_or(0, |it| it.1.header.index + 1);
         if index >= certified_count + MAX_UNCERTIFIED_COUNT {
@@ -210,10 +210,16 @@ impl Archiver {
         }
         let mut builder = match self.builder.take() {
             Some(builder) => builder,
-            None => SegmentBuilder::open(self.latest, self.store.clone())?,
+            None => SegmentBuilder::open(now_ms, self.latest, self.store.clone())?,
         };
-        while builder.get_next_height() <= source.get_height() {
-            let Some(last) = builder.add_block(source, &mut self.block_cache)? else { continue };
+        while builder.ending.is_none() && builder.get_next_height() <= source.get_height() {
+            if let Some(last) = builder.add_block(source, &mut self.block_cache)? {
+                let network = source.get_network();
+                let rank = network.firms().position(|firm| firm == self.firm).unwrap_or(0);
+                builder.set_ending(now_ms, last, rank as u64, network.firms().count() as u64);
+            }
+        }
+        if let Some((last, _)) = builder.ending.take_if(|(_, due_ms)| now_ms >= *due_ms) {
             let file = builder.finish(source, &mut self.block_cache, &last)?;
             debug_assert!(is_valid_file(file.clone(), &source.get_network()));
             // A file from before a restart may already have endorsements.

@@ -35,6 +35,9 @@ const SESSION_ROW_BYTES: usize = 64;
 /// Far more blocks than any job lasts. An upgrade can end a job without an event.
 const MAX_JOB_BLOCK_COUNT: u64 = 1 << 18;
 
+/// The time over which the ledger nodes spread the finishing of a full segment.
+const MAX_SPREAD_MS: u64 = 4000;
+
 /// Blocking access to what a ledger node has executed.
 pub trait BlockSource {
     /// Returns the highest certified height, or 0.
@@ -79,6 +82,12 @@ pub(crate) fn read_entries(source: &dyn BlockSource, height: u64) -> io::Result<
     source.read_entries(height).ok_or_else(|| create_absence_error(format!("block {height}")))
 }
 
+/// Returns the time over which the nodes finish a segment of `position_count` that took `age_ms` to fill.
+/// A node that is catching up has no delay, and no node falls further behind with each segment.
+fn compute_spread_ms(position_count: u64, age_ms: u64) -> u64 {
+    (MAX_SPREAD_MS * position_count.min(FULL_POSITION_COUNT) / FULL_POSITION_COUNT).min(age_ms / 2)
+}
+
 /// A segment that is not finished. An error leaves it unusable.
 pub(crate) struct SegmentBuilder {
     index: u64,
@@ -88,11 +97,15 @@ pub(crate) struct SegmentBuilder {
     retained_bytes: usize,
     /// [`SegmentManifest::reaudit_jobs`].
     reaudit_jobs: BTreeMap<JobId, u64>,
+    opened_ms: u64,
+    /// The header of the segment's last block, and when to finish the segment.
+    pub(crate) ending: Option<(Header, u64)>,
 }
 
 impl SegmentBuilder {
     /// Starts the segment after `previous`, whose blobs are in `blobs`.
     pub(crate) fn open(
+        now_ms: u64,
         previous: Option<SegmentHeader>,
         blobs: Arc<dyn BlobSource>,
     ) -> io::Result<Self> {
@@ -109,6 +122,8 @@ impl SegmentBuilder {
             writer: TreeWriter::new(index, blobs),
             reaudit_jobs,
             retained_bytes: 0,
+            opened_ms: now_ms,
+            ending: None,
         })
     }
 
@@ -165,6 +180,14 @@ impl SegmentBuilder {
             || self.retained_bytes >= FULL_RETAINED_BYTES
             || block.result.events.contains(&Event::Segment(SegmentEvent::Ended));
         Ok(is_last.then_some(block.result.header))
+    }
+
+    /// Records that the segment ends with the block of `last`. The node with `rank` among `node_count`
+    /// finishes it after a delay, so that few nodes are busy at a time.
+    pub(crate) fn set_ending(&mut self, now_ms: u64, last: Header, rank: u64, node_count: u64) {
+        let position_count = last.next_position - self.get_start().1;
+        let spread_ms = compute_spread_ms(position_count, now_ms.saturating_sub(self.opened_ms));
+        self.ending = Some((last, now_ms + spread_ms * rank / node_count));
     }
 
     /// Returns the file of the segment that ends with the block of `last`.
@@ -228,5 +251,18 @@ impl SegmentBuilder {
     fn retain_value(&mut self, key: Key<'_>, value: Vec<u8>) {
         self.retained_bytes += value.len();
         self.writer.insert(key, value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spread_follows_the_size_and_the_age_of_a_segment() {
+        assert_eq!(compute_spread_ms(2 * FULL_POSITION_COUNT, 60_000), MAX_SPREAD_MS);
+        assert_eq!(compute_spread_ms(FULL_POSITION_COUNT / 4, 60_000), MAX_SPREAD_MS / 4);
+        assert_eq!(compute_spread_ms(FULL_POSITION_COUNT, 1300), 650);
+        assert_eq!(compute_spread_ms(FULL_POSITION_COUNT, 0), 0);
     }
 }

@@ -20,6 +20,8 @@ const MAX_UNREQUESTED_BLOCKS: usize = 3;
 const RETAINED_EXECUTED_BLOCKS: u64 = 64;
 /// A stored block further ahead of execution than this is read from disk when it is needed.
 const CACHED_PENDING_BLOCKS: u64 = 32;
+/// The latest executed blocks stay in memory, for the application's readers.
+const CACHED_EXECUTED_BLOCKS: u64 = 4;
 /// Bounds memory while execution is stalled. An evicted block is fetched again.
 const MAX_CANDIDATES: usize = 1 << 16;
 
@@ -204,7 +206,8 @@ impl Chain {
     pub fn store(&self, candidate: &Candidate, archive: &Archive) -> io::Result<Location> {
         let location = candidate.store(archive)?;
         let executed_height = self.get_executed_height();
-        if !(executed_height..executed_height + CACHED_PENDING_BLOCKS)
+        let first_height = executed_height.saturating_sub(CACHED_EXECUTED_BLOCKS);
+        if !(first_height..executed_height + CACHED_PENDING_BLOCKS)
             .contains(&candidate.header.height)
         {
             *candidate.body.lock() = None;
@@ -220,8 +223,9 @@ impl Chain {
         let mut state = self.state.lock();
         let previous_height = std::mem::replace(&mut state.executed_height, height);
         state.evict();
-        let passed = state.by_height.range((previous_height, Digest([0; 32]))..);
-        for (_, digest) in passed.take_while(|(other_height, _)| *other_height < height) {
+        let [start, end] = [previous_height, height].map(|it| it.saturating_sub(CACHED_EXECUTED_BLOCKS));
+        let passed = state.by_height.range((start, Digest([0; 32]))..);
+        for (_, digest) in passed.take_while(|(other_height, _)| *other_height < end) {
             let candidate = &state.candidates[digest];
             if candidate.location.try_lock().is_some_and(|location| location.is_some()) {
                 *candidate.body.lock() = None;

@@ -245,7 +245,11 @@ impl Node {
 
     /// Blocking.
     pub fn read_block(&self, chain_height: u64) -> io::Result<Option<Block>> {
-        self.read_executed(chain_height, Archive::read_block)
+        let commit = self.get_cached_commit(chain_height);
+        match commit.and_then(|it| self.chain.get(&it.block_digest)?.get_cached_body()) {
+            Some(body) => Ok(Some(body.block.clone())),
+            None => self.read_executed(chain_height, Archive::read_block),
+        }
     }
 
     /// Blocking.
