@@ -223,7 +223,8 @@ impl Chain {
         let mut state = self.state.lock();
         let previous_height = std::mem::replace(&mut state.executed_height, height);
         state.evict();
-        let [start, end] = [previous_height, height].map(|it| it.saturating_sub(CACHED_EXECUTED_BLOCKS));
+        let [start, end] =
+            [previous_height, height].map(|it| it.saturating_sub(CACHED_EXECUTED_BLOCKS));
         let passed = state.by_height.range((start, Digest([0; 32]))..);
         for (_, digest) in passed.take_while(|(other_height, _)| *other_height < end) {
             let candidate = &state.candidates[digest];

@@ -74,10 +74,19 @@ pub struct Report {
 impl Report {
     /// Returns each vote with what it needs to be verified alone, given the report's `signature`.
     pub fn detach_votes(&self, signature: Signature) -> impl Iterator<Item = SignedVote> {
+        self.detach_votes_at(0..self.votes.len(), signature)
+    }
+
+    /// Like [`Self::detach_votes`], for the votes at `indices`.
+    pub fn detach_votes_at(
+        &self,
+        indices: impl Iterator<Item = usize>,
+        signature: Signature,
+    ) -> impl Iterator<Item = SignedVote> {
         let (tree, remainder_digest) = (self.build_vote_tree(), self.hash_remainder());
-        self.votes.iter().enumerate().map(move |(vote_index, &vote)| SignedVote {
+        indices.map(move |vote_index| SignedVote {
             auditor: self.auditor,
-            vote,
+            vote: self.votes[vote_index],
             vote_index,
             vote_count: self.votes.len(),
             siblings: tree.prove([vote_index]),

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::protocol::ProtocolVersion;
-use curlew_messages::verdict_votes::VerdictVotes;
 use curlew_messages::{IndexSet, NodeId};
 use serde::{Deserialize, Serialize};
+
+use super::stored_votes::{StoredVotes, VoteTable};
 
 /// After this many bytes of records, the log is replaced by one record of what is still needed. If that
 /// record was longer, as many bytes follow it first, so replacing costs a constant factor.
@@ -28,7 +29,7 @@ pub struct LogWrite {
 impl LogWrite {
     /// Returns, by batch, the transactions for whose verdicts `record` has the votes.
     pub fn list_verdicts(&self) -> Result<BTreeMap<u64, IndexSet>, DecodeError> {
-        let votes = Record::from_stored(&self.record)?.verdict_votes;
+        let votes = Record::from_stored(&self.record)?.verdict_votes.0;
         Ok(votes.into_iter().map(|(batch, votes)| (batch, votes.indices)).collect())
     }
 }
@@ -51,7 +52,7 @@ struct Record {
     last_sealed_batch: u64,
     /// By batch, the votes that were confirmed, or that a gateway has asked the node to store.
     #[serde(with = "codec::since_v3")]
-    verdict_votes: BTreeMap<u64, VerdictVotes>,
+    verdict_votes: VoteTable,
     /// No batch up to this position gets another vote receipt.
     #[serde(with = "codec::since_v4")]
     last_vote_sealed_batch: u64,
@@ -82,7 +83,7 @@ impl Record {
     fn append(&mut self, later: Self) {
         self.evidence.extend(later.evidence);
         self.receipts.extend(later.receipts);
-        self.verdict_votes.extend(later.verdict_votes);
+        self.verdict_votes.0.extend(later.verdict_votes.0);
         self.last_sealed_batch = self.last_sealed_batch.max(later.last_sealed_batch);
         self.last_vote_sealed_batch = self.last_vote_sealed_batch.max(later.last_vote_sealed_batch);
         self.height = self.height.max(later.height);
@@ -162,19 +163,19 @@ impl Obligations {
         is_added
     }
 
-    pub(super) fn get_verdict_votes(&self, batch: u64) -> Option<&VerdictVotes> {
-        self.unwritten.verdict_votes.get(&batch).or(self.written.verdict_votes.get(&batch))
+    pub(super) fn get_verdict_votes(&self, batch: u64) -> Option<&StoredVotes> {
+        self.unwritten.verdict_votes.0.get(&batch).or(self.written.verdict_votes.0.get(&batch))
     }
 
-    pub(super) fn set_verdict_votes(&mut self, batch: u64, votes: VerdictVotes) {
-        self.unwritten.verdict_votes.insert(batch, votes);
+    pub(super) fn set_verdict_votes(&mut self, batch: u64, votes: StoredVotes) {
+        self.unwritten.verdict_votes.0.insert(batch, votes);
     }
 
     /// Deletes the votes that are not needed after the block at `height`.
     pub(super) fn retain_verdict_votes(&mut self, height: u64, is_needed: impl Fn(u64) -> bool) {
         self.unwritten.height = self.unwritten.height.max(height);
         for record in [&mut self.written, &mut self.unwritten] {
-            record.verdict_votes.retain(|&batch, _| is_needed(batch));
+            record.verdict_votes.0.retain(|&batch, _| is_needed(batch));
         }
     }
 

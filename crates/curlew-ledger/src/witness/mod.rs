@@ -13,6 +13,8 @@
 
 mod escrow;
 mod log;
+mod report_buffer;
+mod stored_votes;
 mod view;
 mod vote_receipts;
 
@@ -33,6 +35,8 @@ use curlew_messages::{IndexSet, Network, NodeId, codec};
 
 pub use self::log::LogWrite;
 use self::log::Obligations;
+use self::report_buffer::{ReceivedEntry, ReportBuffer};
+use self::stored_votes::SignedReport;
 pub use self::view::LedgerView;
 use crate::MAX_EXPIRED_BATCH_COUNT;
 use crate::verifications::Verifications;
@@ -109,6 +113,7 @@ pub struct Witness {
     view: Arc<LedgerView>,
     /// The batches of `view`.
     batches: BTreeMap<u64, WitnessedBatch>,
+    reports: ReportBuffer,
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
     early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
     obligations: Obligations,
@@ -139,6 +144,7 @@ impl Witness {
                 unsettled: BTreeMap::new(),
             }),
             batches: BTreeMap::new(),
+            reports: ReportBuffer::default(),
             early_entries: BTreeMap::new(),
             early_deposits: BTreeMap::new(),
             obligations: Obligations::load(records)?,
@@ -167,13 +173,17 @@ impl Witness {
         }
         self.obligations.retain_batches(|batch| !view.is_decided(batch));
         self.obligations.retain_verdict_votes(view.height, |batch| !view.is_settled(batch));
+        self.reports.set_batches(&view.unsettled);
         self.view = view;
         self.advance_vote_receipts(now_ms);
         for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
             self.handle_deposits(holder, deposits);
         }
-        let early_entries = std::mem::take(&mut self.early_entries).into_values().flatten();
-        self.handle_entries(now_ms, early_entries);
+        let mut entries = Vec::new();
+        for (entry, bytes) in std::mem::take(&mut self.early_entries).into_values().flatten() {
+            self.reports.add_entry((entry, bytes, now_ms), &mut entries);
+        }
+        self.handle_entries(now_ms, entries);
         self.seal_expiring_batches(now_ms);
         self.release_receipts(now_ms);
     }
@@ -183,7 +193,9 @@ impl Witness {
         let mut entries = Vec::new();
         for input in inputs {
             match input {
-                WitnessInput::Entry(entry, bytes) => entries.push((*entry, bytes)),
+                WitnessInput::Entry(entry, bytes) => {
+                    self.reports.add_entry((*entry, bytes, now_ms), &mut entries)
+                }
                 WitnessInput::Votes(gateway, batch, votes) => {
                     self.store_votes(gateway, batch, votes)
                 }
@@ -196,14 +208,17 @@ impl Witness {
         self.handle_entries(now_ms, entries);
     }
 
-    /// Handles an `entry` that its author sent. `bytes` is its encoding.
+    /// Handles an `entry` that its author sent, without a wait for others. `bytes` is its encoding.
     pub fn handle_entry(&mut self, now_ms: u64, entry: Entry, bytes: Bytes) {
-        self.handle_entries(now_ms, [(entry, bytes)]);
+        self.handle_entries(now_ms, vec![(entry, bytes, now_ms)]);
     }
 
-    fn handle_entries(&mut self, now_ms: u64, entries: impl IntoIterator<Item = (Entry, Bytes)>) {
+    fn handle_entries(&mut self, now_ms: u64, entries: Vec<ReceivedEntry>) {
+        if entries.is_empty() {
+            return;
+        }
         let (mut unverified, mut claims) = (Vec::new(), Vec::new());
-        for (entry, bytes) in entries {
+        for (entry, bytes, received_ms) in entries {
             let author = entry.body.author();
             let is_needed =
                 entry.body.list_verified_batches().any(|it| self.batches.contains_key(&it));
@@ -220,20 +235,22 @@ impl Witness {
                     if report.votes.iter().any(|vote| self.is_vote_needed(report.auditor, vote))))
                 && let Some(claim) = entry.to_claim(&self.view.network)
             {
-                unverified.push((entry, bytes));
+                unverified.push((entry, bytes, received_ms));
                 claims.push(claim);
             }
         }
         let validities = SignedDigest::verify_all_cached(&claims);
-        for ((entry, bytes), is_valid) in unverified.into_iter().zip(validities) {
-            if is_valid && let EntryBody::Report(report) = &entry.body {
-                self.count_votes(now_ms, report, entry.signature);
-            }
+        let valid = unverified.into_iter().zip(validities).filter(|(_, is_valid)| *is_valid);
+        for ((entry, bytes, received_ms), _) in valid {
             // An earlier one of `entries` may have used up the author's capacity.
-            if is_valid && self.obligations.has_capacity(entry.body.author(), bytes.len()) {
-                self.count_entry(now_ms, &entry, bytes);
+            if self.obligations.has_capacity(entry.body.author(), bytes.len()) {
+                self.count_entry(received_ms, &entry, bytes.clone());
+            }
+            if let EntryBody::Report(report) = entry.body {
+                self.count_votes(received_ms, SignedReport::new(report, entry.signature, bytes));
             }
         }
+        self.release_receipts(now_ms);
     }
 
     /// Counts the seats of a verified `entry`, and keeps its encoding `bytes` as evidence.
@@ -254,7 +271,6 @@ impl Witness {
         }
         self.obligations.add_evidence(entry.body.author(), bytes, changed.clone());
         changed.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
-        self.release_receipts(now_ms);
     }
 
     /// Receipts `batch` once all of it is complete, which gives the holders few messages. If a seat
@@ -343,6 +359,8 @@ impl Witness {
 
     /// Handles late seats and due receipts. Call it at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) {
+        let entries = self.reports.take_due_entries(now_ms);
+        self.handle_entries(now_ms, entries);
         let is_due =
             |witnessed: &WitnessedBatch| witnessed.late_ms.is_some_and(|due_ms| now_ms >= due_ms);
         let due: Vec<_> = self.batches.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect();
@@ -356,7 +374,8 @@ impl Witness {
     pub fn poll_timeout(&self) -> Option<u64> {
         let late_times = self.batches.values().filter_map(|witnessed| witnessed.late_ms);
         let UnsyncedOutput { due_times, confirmation_due_ms, .. } = &self.unwritten;
-        late_times.chain(due_times.values().copied()).chain(*confirmation_due_ms).min()
+        let linger_times = due_times.values().copied().chain(*confirmation_due_ms);
+        late_times.chain(linger_times).chain(self.reports.get_due_time()).min()
     }
 
     /// Returns the next write to the log, unless one is in progress. Call [`Self::handle_synced`]

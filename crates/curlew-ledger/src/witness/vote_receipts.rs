@@ -7,14 +7,15 @@
 
 use std::collections::BTreeMap;
 
-use curlew_crypto::{Digest, Signature};
+use curlew_crypto::Digest;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::message::Message;
-use curlew_messages::report::{Report, SignedVote, Vote};
-use curlew_messages::verdict_votes::{RelaySchedule, VerdictVotes, select_votes};
+use curlew_messages::report::{SignedVote, Vote};
+use curlew_messages::verdict_votes::RelaySchedule;
 use curlew_messages::witness::Seal;
 use curlew_messages::{AuditorId, Committee, NodeId, Outcomes, codec};
 
+use super::stored_votes::{SignedReport, StoredVote, StoredVotes};
 use super::view::UnsettledBatch;
 use super::{SUBMISSION_INTERVAL_MS, Witness};
 use crate::MAX_EXPIRED_BATCH_COUNT;
@@ -35,7 +36,9 @@ const RELAY_TIMEOUT_MS: u64 = 2000;
 struct VoteCount {
     /// By proof root and policy version.
     tallies: BTreeMap<(Digest, u64), BatchTally>,
-    votes: Vec<SignedVote>,
+    votes: Vec<StoredVote>,
+    /// The voter of each of `votes`.
+    voters: Vec<AuditorId>,
     verdicts: Outcomes,
     /// The proof root and the policy version of `verdicts`.
     subject: Option<(Digest, u64)>,
@@ -48,29 +51,28 @@ struct VoteCount {
 }
 
 impl VoteCount {
-    fn add_vote(&mut self, unsettled: &UnsettledBatch, signed: SignedVote) {
-        let subject = signed.vote.get_subject();
-        let outcomes = &signed.vote.outcomes;
-        let outcomes = outcomes.select(outcomes.indices() - self.verdicts.indices());
+    /// Returns whether `vote` counts. The caller then adds it to `votes`.
+    fn count_vote(&mut self, unsettled: &UnsettledBatch, voter: AuditorId, vote: &Vote) -> bool {
+        let subject = vote.get_subject();
+        let outcomes = vote.outcomes.select(vote.outcomes.indices() - self.verdicts.indices());
         let tally = self.tallies.entry(subject).or_default();
-        let (counted, decided) = tally.add_vote(&unsettled.assignment, signed.auditor, &outcomes);
+        let (counted, decided) = tally.add_vote(&unsettled.assignment, voter, &outcomes);
         if !decided.is_empty() && *self.subject.get_or_insert(subject) == subject {
             self.verdicts.merge(&outcomes.select(decided).to_canonical());
         }
-        if !counted.is_empty() {
-            self.votes.push(signed);
-        }
+        self.voters.extend((!counted.is_empty()).then_some(voter));
+        !counted.is_empty()
     }
 
     /// Adds the votes of the verdicts that `stored` lacks.
-    fn extend_stored(&self, stored: &mut VerdictVotes) {
+    fn extend_stored(&self, stored: &mut StoredVotes) {
         let verdicts = self.verdicts.select(self.verdicts.indices() - stored.indices);
-        for signed in self.votes.iter().filter(|it| Some(it.vote.get_subject()) == self.subject) {
-            let outcomes = signed.vote.outcomes.select(verdicts.indices());
+        for vote in self.votes.iter().filter(|it| Some(it.vote().get_subject()) == self.subject) {
+            let outcomes = vote.vote().outcomes.select(verdicts.indices());
             if outcomes.exclude_matches(&verdicts).indices() != outcomes.indices()
-                && !stored.votes.contains(signed)
+                && !stored.votes.contains(vote)
             {
-                stored.votes.push(signed.clone());
+                stored.votes.push(vote.clone());
             }
         }
         stored.indices |= verdicts.indices();
@@ -93,8 +95,7 @@ impl Witness {
         let undecided = (vote.outcomes.indices() & held) - unsettled.finished;
         self.vote_receipts.counts.get(&vote.batch).map_or(!undecided.is_empty(), |count| {
             !(undecided - count.verdicts.indices()).is_empty()
-                && count.votes.iter().filter(|it| it.auditor == voter).count()
-                    < MAX_HOLDER_VOTE_COUNT
+                && count.voters.iter().filter(|&&it| it == voter).count() < MAX_HOLDER_VOTE_COUNT
         })
     }
 
@@ -105,19 +106,24 @@ impl Witness {
             .then_some(unsettled)
     }
 
-    /// Counts the votes of `report`, which has the valid `signature`.
-    pub(super) fn count_votes(&mut self, now_ms: u64, report: &Report, signature: Signature) {
-        if !report.votes.iter().any(|vote| self.is_vote_needed(report.auditor, vote)) {
-            return;
-        }
-        for signed in report.detach_votes(signature) {
-            if self.is_vote_needed(report.auditor, &signed.vote) {
-                let batch = signed.vote.batch;
-                let count = self.vote_receipts.counts.entry(batch).or_default();
-                count.add_vote(&self.view.unsettled[&batch], signed);
-                self.store_counted_votes(now_ms, batch);
+    pub(super) fn count_votes(&mut self, now_ms: u64, signed: SignedReport) {
+        let (voter, mut counted_indices) = (signed.report().auditor, Vec::new());
+        for (index, vote) in signed.report().votes.iter().enumerate() {
+            if self.is_vote_needed(voter, vote) {
+                let count = self.vote_receipts.counts.entry(vote.batch).or_default();
+                let is_counted = count.count_vote(&self.view.unsettled[&vote.batch], voter, vote);
+                counted_indices.extend(is_counted.then_some(index));
             }
         }
+        if counted_indices.is_empty() {
+            return;
+        }
+        let votes = signed.into_votes(&counted_indices);
+        let batches = Vec::from_iter(votes.iter().map(|it| it.vote().batch));
+        for (vote, &batch) in votes.into_iter().zip(&batches) {
+            self.vote_receipts.counts.entry(batch).or_default().votes.push(vote);
+        }
+        batches.into_iter().for_each(|batch| self.store_counted_votes(now_ms, batch));
         if self.unwritten.confirmation_due_ms.is_some()
             && !self.vote_receipts.counts.values().any(|count| count.is_incomplete)
         {
@@ -163,7 +169,8 @@ impl Witness {
         votes.retain(|signed| signed.vote.batch == batch);
         let find_seat =
             |index, voter| Committee::find_seat(unsettled.assignment.committees.get(index)?, voter);
-        let mut stored = self.obligations.get_verdict_votes(batch).cloned().unwrap_or_default();
+        let stored = self.obligations.get_verdict_votes(batch);
+        let mut stored = stored.map(StoredVotes::detach_votes).unwrap_or_default();
         let Ok(is_changed) = stored.add_votes(&self.view.network, votes, find_seat) else {
             count.has_forgery = true;
             return;
@@ -175,7 +182,7 @@ impl Witness {
         }
         self.unwritten.is_due = true;
         if is_changed {
-            self.obligations.set_verdict_votes(batch, stored);
+            self.obligations.set_verdict_votes(batch, stored.into());
         }
     }
 
@@ -188,7 +195,7 @@ impl Witness {
         let stored =
             batches.into_iter().filter(|it| self.view.unsettled.contains_key(it)).map(|batch| {
                 let stored = self.obligations.get_verdict_votes(batch);
-                (batch, stored.map(|it| it.votes.clone()).unwrap_or_default())
+                (batch, stored.map(|it| it.detach_votes().votes).unwrap_or_default())
             });
         self.outbox.send(gateway, &Message::StoredVotes(stored.collect()));
     }
@@ -200,8 +207,11 @@ impl Witness {
         let votes = self.view.unsettled.iter().filter_map(|(&batch, unsettled)| {
             let stored = self.obligations.get_verdict_votes(batch)?;
             let (due_ms, due_height) = counts.get(&batch).map_or((0, 0), |count| count.relay_due);
+            let unfinished = stored.indices - unsettled.finished;
+            let is_needed =
+                move |it: &&StoredVote| !(it.vote().outcomes.indices() & unfinished).is_empty();
             (now_ms >= due_ms || self.view.height >= due_height)
-                .then(|| select_votes(&stored.votes, stored.indices - unsettled.finished))
+                .then(|| stored.votes.iter().filter(is_needed).map(StoredVote::detach_vote))
         });
         let due = schedule.poll_votes(now_ms, votes.flatten()).into_iter();
         self.entries.extend(due.map(|signed| codec::encode(&Entry::from(signed.clone())).into()));
