@@ -14,6 +14,7 @@ fn main() {
     support::node::run_if_node_process();
     let trials = list_trials![
         nodes_join_under_load_while_a_node_is_killed,
+        nodes_that_sign_after_a_quorum_join_and_recover_likewise,
         absent_leaver_is_replaced_although_a_dealer_is_down,
         byzantine_dealers_stop_neither_this_change_nor_the_next,
         running_leaver_is_disconnected_and_not_needed,
@@ -75,7 +76,19 @@ fn assert_proposers(cluster: &mut Cluster, origin: usize, expected_ids: &[u16]) 
 }
 
 fn nodes_join_under_load_while_a_node_is_killed() {
-    let mut cluster = start_cluster(4, 7);
+    add_three_nodes(start_cluster(4, 7));
+}
+
+/// Their handovers wait for announcements too, and their snapshots for the next certificate.
+fn nodes_that_sign_after_a_quorum_join_and_recover_likewise() {
+    let mut cluster = Cluster::new(7);
+    cluster.specifications.iter_mut().for_each(|node| node.signs_after_quorum = true);
+    let mut cluster = start_genesis_nodes(cluster, 4);
+    cluster.commit_entries(0, 10);
+    add_three_nodes(cluster);
+}
+
+fn add_three_nodes(mut cluster: Cluster) {
     cluster.commit_entries(0, 20);
     cluster.start(4..7);
     let id = cluster.request_nodes(0, &[0, 1, 2, 3, 4, 5, 6]);

@@ -269,3 +269,6 @@ impl Releases {
         Vec::from_iter(nodes.map(|node| self.network.get_name(node))).join(", ")
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,7 +12,7 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::{Parser, Subcommand};
-use curlew_sim::{RunResult, run_pruned_seed, run_replicated_seed, run_seed};
+use curlew_sim::{RunResult, run_pruned_seed, run_replicated_seed, run_seed, run_upgraded_seed};
 use tracing::level_filters::LevelFilter;
 
 use self::latency_command::{LatencyArguments, print_latency};
@@ -38,6 +38,9 @@ struct Arguments {
     /// Prune blocks after 1 s
     #[arg(long, conflicts_with = "replicas")]
     pruning: bool,
+    /// Upgrades the network during each run.
+    #[arg(long, conflicts_with_all = ["replicas", "pruning"])]
+    upgrade: bool,
     /// The number of threads.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: u16,
@@ -105,6 +108,8 @@ fn run_seeds(
         CURRENT_SEED.set(seed);
         let result = if arguments.pruning {
             run_pruned_seed(seed)
+        } else if arguments.upgrade {
+            run_upgraded_seed(seed)
         } else if arguments.replicas {
             run_replicated_seed(seed)
         } else {

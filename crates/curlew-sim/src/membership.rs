@@ -11,6 +11,7 @@ use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::roster::Status;
+use curlew_messages::upgrade::{ProtocolChange, UpgradeStage};
 use curlew_messages::{Network, NodeId, ProtocolVersion};
 
 use crate::{DiskState, Simulation};
@@ -37,6 +38,34 @@ impl Simulation {
         self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version.into(), activation)));
         let is_active = self.run_until(10_000, |it| it.network().protocol_version() == version);
         assert!(is_active, "protocol version {version} is not in force after 10,000 ms");
+    }
+
+    /// Starts the step of the first rolling upgrade that the latest block allows, if one is left.
+    pub(crate) fn advance_upgrade(&mut self) {
+        let (network, version) = (self.network().clone(), ProtocolVersion::FIRST_ROLLING as u8 + 1);
+        let versions = network.versions();
+        let change = match versions.upgrade {
+            None if versions.member_version == version => return,
+            None if versions.protocol_version == version => ProtocolChange::Require(version),
+            None => ProtocolChange::Prepare(version),
+            Some(UpgradeStage::Prepared) => ProtocolChange::Activate { version, is_forced: false },
+            Some(UpgradeStage::Approved { .. }) => {
+                let peers = network.nodes().map(|node| (node, version)).collect();
+                let mut collected = self.ledger().release_attestations().clone();
+                for firm in network.firms() {
+                    let signer = (firm, &*self.fixture.get_keystore(NodeId::Ledger(firm)) as _);
+                    let activation =
+                        Activation::create(&network, version, signer, collected, &peers)
+                            .expect("the activation is approved, and no auditor lags");
+                    collected = activation.attestations.iter().map(|it| (it.firm, *it)).collect();
+                    self.add_entry(
+                        self.fixture.sign_entry(EntryBody::Activation(version, activation)),
+                    );
+                }
+                return;
+            }
+        };
+        self.approve_motion(&Motion::ChangeProtocol(change));
     }
 
     /// Has a quorum of firms approve that the next `joiner_count` spare auditors join and that

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_history::{PROMISED_COMMITTEE_SIZE, VERDICT_TIMEOUT_MS};
-use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
 use curlew_messages::firm_counts::MIN_AUDITING_FIRM_COUNT;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reaudit::Rule;
 use curlew_messages::maintenance::{Departure, Motion};
 use curlew_messages::roster::{RosterChange, RosterChanges};
+use curlew_messages::{NodeId, ProtocolVersion};
 use curlew_rules::MemberId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -52,6 +52,8 @@ pub(crate) enum Action {
     /// Submits a payment for the date that has ended last.
     SubmitLate(MemberId),
     Refresh,
+    /// Takes the next step of a rolling upgrade.
+    AdvanceUpgrade,
     Reaudit(Rule, Range<u64>),
     Corruption(AuditorId, Range<u64>),
     /// Sends SIGTERM to a gateway process.
@@ -65,17 +67,24 @@ pub(crate) enum Action {
 
 /// Runs the simulation that `seed` determines. `planted_bug` is `None` except in tests of the checks.
 pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
-    run_random_schedule(seed, planted_bug, 1, None)
+    run_random_schedule(seed, planted_bug, 1, None, false)
 }
 
 /// Like [`run_seed`], with 2 to 4 gateway processes for the first member, and further faults of those.
 pub fn run_replicated_seed(seed: u64) -> RunResult {
-    run_random_schedule(seed, None, 2 + (seed % 3) as usize, None)
+    run_random_schedule(seed, None, 2 + (seed % 3) as usize, None, false)
 }
 
 /// Like [`run_seed`], with a block retention of 1 s, and for every fourth seed 3 gateway processes.
 pub fn run_pruned_seed(seed: u64) -> RunResult {
-    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, Some(1000))
+    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, Some(1000), false)
+}
+
+/// Like [`run_pruned_seed`] for odd seeds and [`run_seed`] for even ones, during a rolling upgrade. In a
+/// release without the next version, every node then has the view of a gateway that lags.
+pub fn run_upgraded_seed(seed: u64) -> RunResult {
+    let replica_count = if seed % 4 == 3 { 3 } else { 1 };
+    run_random_schedule(seed, None, replica_count, (seed % 2 == 1).then_some(1000), true)
 }
 
 fn run_random_schedule(
@@ -83,12 +92,16 @@ fn run_random_schedule(
     planted_bug: Option<PlantedBug>,
     replica_count: usize,
     block_retention_ms: Option<u64>,
+    has_upgrade: bool,
 ) -> RunResult {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
     let mut config =
         Config { planted_bug, replica_count, block_retention_ms, ..draw_config(seed, &mut random) };
+    if has_upgrade {
+        config.genesis_version = ProtocolVersion::FIRST_ROLLING as u32;
+    }
     let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
     acceptance_random.set_stream(4);
     if acceptance_random.random() {
@@ -127,6 +140,10 @@ fn run_random_schedule(
     if has_faults && vote_random.random_ratio(1, 3) {
         add_vote_losses(&simulation.config, &mut schedule, &mut vote_random);
     }
+    if has_upgrade {
+        let interval_ms = random.random_range(500..3000);
+        schedule.extend((1..=8).map(|step| (step * interval_ms, Action::AdvanceUpgrade)));
+    }
     let mut schedule: Vec<_> = schedule.into_iter().enumerate().collect();
     schedule.sort_by_key(|&(_, (time_ms, _))| time_ms);
     let mut faults = BTreeMap::new();
@@ -161,6 +178,7 @@ fn run_random_schedule(
                 simulation.approve_motion(&Motion::ChangeRoster(RosterChanges(vec![change])));
             }
             Action::SubmitLate(member) => simulation.submit_late_payment(member),
+            Action::AdvanceUpgrade => simulation.advance_upgrade(),
             Action::Refresh => simulation.approve_motion(&Motion::Refresh),
             Action::Reaudit(rule, range) => simulation.request_reaudit(rule, range),
             Action::Corruption(auditor, positions) => simulation.corrupt_rows(auditor, positions),

@@ -245,3 +245,10 @@ fn requirement_starts_a_policy_version_that_keeps_the_reaudits() {
     assert!(!finish_reaudits(&mut simulation, 2));
     assert_clean(simulation);
 }
+
+#[test]
+fn random_faults_during_an_upgrade_keep_every_invariant() {
+    for seed in 0..8 {
+        assert_eq!(curlew_sim::run_upgraded_seed(seed).violations, [], "seed {seed}");
+    }
+}

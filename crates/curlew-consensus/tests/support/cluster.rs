@@ -74,6 +74,7 @@ impl Cluster {
             has_pending_deadline: false,
             first_replayable_height: 0,
             has_earlier_rules: false,
+            signs_after_quorum: false,
             blocked_height: 0,
             misbehavior: None,
             quota_burst_bytes: None,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_consensus::{
     Config, EntrySource, Execution, Handle, Misbehavior, OrderedBlock, Peer, RestoreError,
-    StateMachine, derive_consensus_key,
+    SigningRule, StateMachine, derive_consensus_key,
 };
 use curlew_crypto::{Digest, Hasher, Keystore, SoftwareKeystore};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub struct Specification {
     pub first_replayable_height: u64,
     /// Whether every snapshot counts as one of an earlier release.
     pub has_earlier_rules: bool,
+    /// Whether the node has [`SigningRule::AfterQuorum`].
+    pub signs_after_quorum: bool,
     /// The height whose execution waits for [`Command::UnblockExecution`], or 0.
     pub blocked_height: u64,
     pub misbehavior: Option<Misbehavior>,
@@ -140,6 +142,7 @@ struct HashMachine {
     has_pending_deadline: bool,
     first_replayable_height: u64,
     has_earlier_rules: bool,
+    signs_after_quorum: bool,
     blocked_height: u64,
 }
 
@@ -200,6 +203,14 @@ impl StateMachine for HashMachine {
         Ok(())
     }
 
+    fn get_signing_rule(&self) -> SigningRule {
+        if self.signs_after_quorum { SigningRule::AfterQuorum } else { SigningRule::AtOnce }
+    }
+
+    fn is_state_digest_due(&self) -> bool {
+        self.height.is_multiple_of(5)
+    }
+
     fn has_earlier_rules(&self, _: &[u8]) -> bool {
         self.has_earlier_rules
     }
@@ -242,6 +253,7 @@ pub fn run_if_node_process() {
         has_pending_deadline: specification.has_pending_deadline,
         first_replayable_height: specification.first_replayable_height,
         has_earlier_rules: specification.has_earlier_rules,
+        signs_after_quorum: specification.signs_after_quorum,
         blocked_height: specification.blocked_height,
     };
     if let Err(error) = curlew_consensus::run(config, machine, serve_commands) {

@@ -93,6 +93,11 @@ impl LocalCluster {
         self.supervise_start(nodes, become_ready).await
     }
 
+    /// Starts those of `nodes` that are stopped, and does not wait for their readiness.
+    pub async fn spawn_nodes(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        self.supervise_start(nodes, require_probe(nodes, Probe::Health, "starting nodes")).await
+    }
+
     /// States that the disks of `nodes` are lost, so that they may start without their data. It
     /// changes no disk that its node would run on anyway.
     pub async fn accept_disks(&self, nodes: &[Node]) -> anyhow::Result<()> {

@@ -128,7 +128,7 @@ pub async fn run_unprepared_upgrade(testbed: &mut Testbed) -> anyhow::Result<()>
     let early = &ledger_nodes[testbed.fault_tolerance..];
     testbed.begin_outage("  halted");
     stop_for_release(testbed, early, Release::Next)?;
-    testbed.cluster.start_nodes(early).await?;
+    testbed.cluster.spawn_nodes(early).await?;
     wait_until(async || {
         let error = check_probe(early[0].read_monitoring_address()?, Probe::Readiness).await.err();
         let reason = format!("{:#}", error.context("the node is ready")?);
@@ -154,6 +154,8 @@ pub async fn run_divergence(testbed: &mut Testbed, behaviour: &str) -> anyhow::R
         install_release(testbed, std::slice::from_ref(node), Release::Next).await?;
     }
     testbed.begin_outage("  halted");
+    let stall =
+        testbed.recorder.open_record(testbed.recorder.now_ms(), Event::Fault(Fault::LedgerStall));
     let command_line = testbed.command_line.clone();
     let refresh = tokio::spawn(async move { command_line.run_command::<Value>("refresh").await });
     let list_names = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|it| it.name.clone()));
@@ -174,6 +176,7 @@ pub async fn run_divergence(testbed: &mut Testbed, behaviour: &str) -> anyhow::R
     // The first rollback completes the quorum, so that node must return to the state of the others.
     let resuming_count = ledger_nodes.len() - testbed.fault_tolerance - others.len();
     install_release(testbed, &diverging[..resuming_count], Release::Previous).await?;
+    testbed.recorder.close_record(stall);
     testbed.begin_phase("  resumed");
     install_release(testbed, &diverging[resuming_count..], Release::Previous).await?;
     refresh.await??;
