@@ -2,6 +2,7 @@
 //! (`curlew-http`) and the client (`curlew-client`).
 
 mod advice;
+mod check;
 mod custody;
 mod day;
 pub mod json;
@@ -21,6 +22,7 @@ pub use advice::{
     ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
     COMPACT_ADVICE_VERSION,
 };
+pub use check::PaymentCheck;
 pub use curlew_rules::{DayStatus, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{

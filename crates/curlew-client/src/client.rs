@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_api::{
     HolderCounts, HolderQuery, ItemOutcome, MemberList, MemberQuery, Overview, OverviewQuery,
-    POLICY_VERSION_HEADER, PaymentLookup, PaymentQuery, PaymentState, PolicySummary, PolicyVersion,
-    Problem, ProblemKind, Status, TimeRange, TransactionHolders, VerdictPage, VerdictQuery,
-    ViewerToken, ViewerTokenQuery,
+    POLICY_VERSION_HEADER, PaymentCheck, PaymentLookup, PaymentQuery, PaymentRecord, PaymentState,
+    PolicySummary, PolicyVersion, Problem, ProblemKind, Status, TimeRange, TransactionHolders,
+    VerdictPage, VerdictQuery, ViewerToken, ViewerTokenQuery,
 };
 use curlew_rules::Policy;
 use serde::Serialize;
@@ -92,6 +92,14 @@ impl Client {
         payment_ids: &[&str],
     ) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
         self.fetch_items("/v1/payments/lookup", payment_ids).await
+    }
+
+    /// Evaluates at most 4,096 `payments` in the gateway. It submits nothing, and no other party learns of it.
+    pub async fn check_payments(
+        &self,
+        payments: &[&PaymentRecord],
+    ) -> Result<Vec<Result<PaymentCheck, Problem>>, ClientError> {
+        self.fetch_items("/v1/payments/check", payments).await
     }
 
     /// Returns one page of the network's accepted transactions. The listing ends when `next`

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use curlew_api::{
-    Advice, AdviceReceipt, ItemOutcome, PaymentLookup, PaymentRecord, PaymentResult, Problem,
-    StatementCheck, StatementRecord, StatementResult,
+    Advice, AdviceReceipt, ItemOutcome, PaymentCheck, PaymentLookup, PaymentRecord, PaymentResult,
+    Problem, StatementCheck, StatementRecord, StatementResult,
 };
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -12,7 +12,7 @@ use utoipa::{OpenApi, ToSchema};
 
 use crate::monitoring;
 use crate::routes::{
-    advice, days, network, overview, payments, reaudits, statements, totals, verdicts,
+    advice, check, days, network, overview, payments, reaudits, statements, totals, verdicts,
 };
 
 #[derive(OpenApi)]
@@ -25,6 +25,7 @@ use crate::routes::{
         payments::submit_payments,
         payments::get_payment,
         payments::look_up_payments,
+        check::check_payments,
         verdicts::list_verdicts,
         verdicts::stream_verdicts,
         verdicts::get_certificate,
@@ -121,6 +122,7 @@ macro_rules! define_outcome_schema {
     };
 }
 
+define_outcome_schema!(PaymentCheckOutcome, PaymentCheck);
 define_outcome_schema!(PaymentLookupOutcome, PaymentLookup);
 define_outcome_schema!(AdviceOutcome, Advice);
 define_outcome_schema!(AdviceReceiptOutcome, AdviceReceipt);
@@ -129,6 +131,15 @@ define_outcome_schema!(AdviceReceiptOutcome, AdviceReceipt);
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "only the schema is used")]
 pub(crate) struct PaymentLookups(Vec<PaymentLookupOutcome>);
+
+/// One check for one payment, or the outcomes in the order of the request.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum PaymentChecks {
+    One(PaymentCheck),
+    #[schema(value_type = Vec<PaymentCheckOutcome>)]
+    Many(Vec<ItemOutcome<PaymentCheck>>),
+}
 
 /// One advice, or an array of up to 4,096.
 #[derive(serde::Serialize, ToSchema)]

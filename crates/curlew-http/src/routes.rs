@@ -2,6 +2,7 @@
 
 mod admission;
 pub(crate) mod advice;
+pub(crate) mod check;
 pub(crate) mod days;
 pub(crate) mod network;
 pub(crate) mod overview;
@@ -51,6 +52,7 @@ pub(crate) fn build_viewer_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>
 pub(crate) fn build_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
     Router::new()
         .route("/v1/payments", post(payments::submit_payments))
+        .route("/v1/payments/check", post(check::check_payments))
         .route("/v1/payments/lookup", post(payments::look_up_payments))
         .route("/v1/verdicts/stream", get(verdicts::stream_verdicts))
         .route("/v1/viewer-tokens", post(overview::create_viewer_token))

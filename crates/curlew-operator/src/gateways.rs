@@ -84,6 +84,20 @@ impl<C: Cluster> Gateways<C> {
         Ok(gateways)
     }
 
+    /// Loads the credentials in `config_files` without a request, so [`Self::members`] has only their members,
+    /// under other ids than the ledger's.
+    pub fn from_own_configs(config_files: &[PathBuf]) -> anyhow::Result<Self> {
+        let clients: Vec<_> =
+            config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
+        Ok(Self {
+            members: MemberDirectory::new(clients.iter().map(Client::get_member))?,
+            are_members_incomplete: false,
+            clients: clients.into_iter().map(Some).collect(),
+            leavers: Vec::new(),
+            cluster: None,
+        })
+    }
+
     /// The members of the network.
     pub fn members(&self) -> &MemberDirectory {
         &self.members

@@ -11,7 +11,7 @@ use crate::record::check_length;
 use crate::variants::{Rank, ValueKeys, derive_address_word_keys};
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
-    PaymentFault, PaymentRecord, ScreeningKey, is_rounded_number,
+    PaymentFault, PaymentRecord, Policy, ScreeningKey, is_rounded_number,
 };
 
 /// A payment with this many identifiers and names of up to 2 keys each fits in the largest size class.
@@ -247,6 +247,26 @@ impl PaymentRecord {
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
         })
+    }
+
+    /// Returns the fields that make `sanctions` fail under `policy`. An element of a list has its index, as
+    /// in `other_names[1]`.
+    pub fn list_matched_fields(&self, policy: &Policy) -> Vec<String> {
+        let values = self.iter_screened_values().map(|(field, kind, text)| {
+            (field, ValueKeys::derive(text, &PartyKeys::derive(text, kind)).into_keys())
+        });
+        let words = (self.address_words.iter())
+            .map(|word| ("address_words", Vec::from_iter(derive_address_word_keys(word))));
+        let (mut fields, mut value_counts) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for (field, keys) in values.chain(words) {
+            let index = value_counts.entry(field).or_default();
+            if keys.into_iter().any(|key| policy.is_listed(key)) {
+                let is_list = LIST_FIELDS.contains(&field) || field == "address_words";
+                fields.push(if is_list { format!("{field}[{index}]") } else { field.to_owned() });
+            }
+            *index += 1;
+        }
+        fields
     }
 
     /// Returns [`Self::iter_parties`] and the address lines.

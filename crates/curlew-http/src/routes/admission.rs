@@ -142,7 +142,7 @@ fn validate_items(
     items
 }
 
-fn validate_payment(
+pub(super) fn validate_payment(
     config: &ApiConfig,
     policy: Option<&Policy>,
     record: PaymentRecord,

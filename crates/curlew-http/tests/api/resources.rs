@@ -84,3 +84,18 @@ async fn network_documents_come_from_backend() {
     assert!(client.get_holders(0).await.unwrap().unverified);
     assert!(client.get_holders(2).await.is_err());
 }
+
+#[tokio::test]
+async fn check_queues_nothing_and_starts_no_query_of_the_ledger_nodes() {
+    let fixture = Fixture::start().await;
+    let listed = PaymentRecord { creditor: LISTED_PARTY.into(), ..build_payment("b") };
+    let foreign = PaymentRecord { member: "m02".into(), ..build_payment("c") };
+    let payments = [&build_payment("a"), &listed, &foreign];
+    let results = fixture.client.check_payments(&payments).await.unwrap();
+    let fields =
+        results.into_iter().map(|it| it.map(|it| it.matched_fields).map_err(|it| it.field));
+    assert!(fields.eq([Ok(vec![]), Ok(vec!["creditor".into()]), Err(Some("member".into()))]));
+    let state = fixture.backend.lock_state();
+    assert!(state.request_lengths.is_empty());
+    assert_eq!(state.recency_queries, [curlew_http::RecencyQuery::Periodic]);
+}

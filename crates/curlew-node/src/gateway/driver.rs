@@ -255,6 +255,9 @@ impl Driver {
         self.router.update_roster(now_ms, self.gateway.network());
         self.router.poll_events().into_iter().for_each(|it| self.gateway.handle_tunnel_event(it));
         let mut frames = self.gateway.poll_frames();
+        for (peer, frame) in &frames {
+            tracing::trace!(target: "gateway_frames", ?peer, tag = frame[0], length = frame.len());
+        }
         if let Some(endpoint) = &self.replica_endpoint {
             let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
             send_frames(endpoint, to_replicas.collect());

@@ -68,6 +68,11 @@ impl ValueKeys {
             derive_base_keys(unified_text, Some(former_keys).filter(|_| unified_text == text));
         Self { base_keys, embedded_keys: keys, candidates }
     }
+
+    pub(crate) fn into_keys(self) -> Vec<ScreeningKey> {
+        let candidate_keys = self.candidates.into_iter().map(|(_, key)| key);
+        self.base_keys.into_iter().chain(self.embedded_keys).chain(candidate_keys).collect()
+    }
 }
 
 fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
@@ -92,9 +97,7 @@ fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
 /// Returns every key under which a payment and `curlew screen` compare `text` with the lists, with
 /// repetitions.
 pub fn derive_party_keys(text: &str) -> Vec<ScreeningKey> {
-    let ValueKeys { base_keys, embedded_keys, candidates } =
-        ValueKeys::derive(text, &PartyKeys::derive(text, PartyKind::Name));
-    base_keys.into_iter().chain(embedded_keys).chain(candidates.iter().map(|it| it.1)).collect()
+    ValueKeys::derive(text, &PartyKeys::derive(text, PartyKind::Name)).into_keys()
 }
 
 fn derive_base_keys(text: &str, former_keys: Option<&PartyKeys>) -> SmallVec<[ScreeningKey; 6]> {

@@ -70,16 +70,30 @@ impl TargetArguments {
 
     /// Loads the credentials.
     pub async fn open_gateways(&self) -> anyhow::Result<Gateways> {
+        if self.cluster.is_some() {
+            return self.load_own_gateways();
+        }
+        self.reject_operator_config()?;
+        Gateways::from_configs(&self.config).await
+    }
+
+    /// Like [`Self::open_gateways`], without a request. With `--config`, it knows only those members.
+    pub fn load_own_gateways(&self) -> anyhow::Result<Gateways> {
         if let Some(directory) = &self.cluster {
             return Gateways::from_cluster(LocalCluster::open(directory)?);
         }
+        self.reject_operator_config()?;
+        Gateways::from_own_configs(&self.config)
+    }
+
+    fn reject_operator_config(&self) -> anyhow::Result<()> {
         ensure!(
             self.load_operator_config().is_none(),
             "{} is a firm's operator configuration, expected a member's client configuration: \
              this command talks to a gateway",
             self.config[0].display()
         );
-        Gateways::from_configs(&self.config).await
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ mod arguments;
 mod auditor;
 mod bench;
 mod certificate;
+mod check;
 mod cluster;
 mod day;
 mod day_totals;
@@ -104,6 +105,8 @@ enum Command {
     Status(arguments::OperatorArguments),
     /// Let checkpoints continue without transactions that have lost their holders
     WriteOff(write_off::WriteOffArguments),
+    /// Evaluate a file of payments in their member's gateway, and submit nothing
+    Check(check::CheckArguments),
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
     /// Check a payments or balances file without a cluster and print what it holds
@@ -209,6 +212,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Cluster(command) => cluster::run_cluster_command(command, output).await,
         Command::Init(command) => deployment::run_init_command(command, output),
         Command::Genesis(command) => deployment::run_genesis_command(command, output),
+        Command::Check(arguments) => check::run_check(arguments, table).await,
         Command::Submit(arguments) => payments::run_submit(arguments, table).await,
         Command::Validate(arguments) => payments::run_validate(arguments, table).await,
         Command::Verdicts(arguments) => verdicts::run_verdicts(arguments, table).await,

@@ -6,6 +6,7 @@ mod advice_outcomes;
 mod approvals;
 mod bad_input;
 mod certificates;
+mod check;
 mod cluster;
 mod compliance;
 mod data_directories;

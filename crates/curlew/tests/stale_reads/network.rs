@@ -91,6 +91,8 @@ impl TestNetwork {
         cluster.write_file("advice.json", advice);
         cluster.write_file("statement.json", statement.to_string());
         cluster.write_file("ids.json", r#"["listed"]"#);
+        cluster.write_payments("own.csv", &[format!("own,m01,m02,D,SECOND,1,EUR,{}", self.date)]);
+        cluster.write_file("payment.json", json!(cluster.read_payments("own.csv")[0]).to_string());
         cluster.write_file("second.txt", "FIRST\nSECOND\n");
         for arguments in [
             "policy set --sanctions second.txt",

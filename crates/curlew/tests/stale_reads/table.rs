@@ -7,6 +7,7 @@
 pub const REQUESTS: &[(&str, &str, Option<&str>, &str)] = &[
     ("get /v1/payments", "payments?payment_id=listed", None, r#""verdict":"fail""#),
     ("post /v1/payments/lookup", "payments/lookup", Some("ids.json"), r#""verdict":"fail""#),
+    ("post /v1/payments/check", "payments/check", Some("payment.json"), r#""sanctions":"fail""#),
     ("get /v1/verdicts", "verdicts", None, "m03"),
     ("get /v1/verdicts", "verdicts?from=POSITION", None, "m03"),
     ("get /v1/verdicts", "verdicts?member=m03", None, r#""member":"m03""#),
@@ -58,6 +59,7 @@ pub const SHARED_COMMANDS: &[(&str, &str)] = &[
 
 pub const MEMBER_COMMANDS: &[(&str, &str)] = &[
     ("lookup first.csv --failed", "fail"),
+    ("check own.csv", r#""sanctions":"fail""#),
     ("day totals DATE", "m03"),
     ("advice verify advice.json --idempotency-key key", "m03"),
 ];

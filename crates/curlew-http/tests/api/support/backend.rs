@@ -37,6 +37,8 @@ pub struct State {
     pub is_day_open: bool,
     /// The payment count of every call of `submit_payments`.
     pub request_lengths: Vec<usize>,
+    /// The argument of every call of `check_recency`.
+    pub recency_queries: Vec<curlew_http::RecencyQuery>,
     entries: Vec<Entry>,
     indices_by_id: HashMap<String, usize>,
     /// Every entry before this index is refused or has its verdicts.

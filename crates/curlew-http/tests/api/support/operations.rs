@@ -39,7 +39,8 @@ impl GatewayBackend for TestBackend {
         self.lock_state().has_replicas
     }
 
-    async fn check_recency(&self, _: curlew_http::RecencyQuery) -> Result<(), BackendError> {
+    async fn check_recency(&self, query: curlew_http::RecencyQuery) -> Result<(), BackendError> {
+        self.lock_state().recency_queries.push(query);
         match self.lock_state().is_stale {
             true => Err(BackendError::Unavailable("the gateway is cut off".into())),
             false => Ok(()),

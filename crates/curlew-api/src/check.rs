@@ -1,0 +1,22 @@
+//! The evaluation of a payment before its submission.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Verdict;
+
+/// The verdicts that a payment gets if it is audited under `policy_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentCheck {
+    /// The identifier that the member gave the payment.
+    pub payment_id: String,
+    /// The gateway's latest policy. A submission can be audited under a later one.
+    pub policy_version: u64,
+    /// Whether the amount is at most the transaction limit.
+    pub counterparty_limit: Verdict,
+    /// Whether no named party is listed.
+    pub sanctions: Verdict,
+    /// The fields that match the sanctions list. An element of an array has its index from 0, as in
+    /// `other_names[1]`.
+    pub matched_fields: Vec<String>,
+}

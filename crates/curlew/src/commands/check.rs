@@ -1,0 +1,81 @@
+//! `curlew check`.
+
+use std::pin::pin;
+
+use clap::Args;
+use curlew_client::api::{PaymentCheck, Problem};
+use curlew_client::{Client, ClientError};
+use futures::{TryStreamExt, stream};
+
+use super::arguments::{PaymentFileArguments, TargetArguments};
+use crate::bulk::{CHUNK_CONCURRENCY, RequestSplitter, send_by_member};
+use crate::output::{Cell, Format, RowWriter};
+use crate::payment_file::{MAX_ERROR_COUNT, Row, fail_on_errors};
+
+const COLUMNS: [&str; 6] =
+    ["member", "payment_id", "counterparty_limit", "sanctions", "matched_fields", "policy_version"];
+/// Only JSON has the columns from this index on.
+const FIRST_JSON_COLUMN: usize = 5;
+
+#[derive(Args)]
+pub struct CheckArguments {
+    #[command(flatten)]
+    file: PaymentFileArguments,
+    /// Also check payments that exceed their member's size class
+    #[arg(long)]
+    allow_larger_size_class: bool,
+    #[command(flatten)]
+    target: TargetArguments,
+}
+
+pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Result<()> {
+    let file = arguments.file.open_file()?;
+    let gateways = arguments.target.load_own_gateways()?;
+    let mut receiver = file.read_chunks()?;
+    let requests = stream::poll_fn(|context| receiver.poll_recv(context)).map_ok(|mut rows| {
+        for (_, record) in &mut rows {
+            record.allow_larger_size_class |= arguments.allow_larger_size_class;
+        }
+        send_by_member(&gateways, rows, |row| &row.1.member, check_rows)
+    });
+    let mut results = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
+    let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
+    let (mut writer, mut errors) =
+        (RowWriter::open_stdout(format, &COLUMNS[..column_count])?, Vec::new());
+    while let Some(chunk) = results.try_next().await? {
+        for ((line, record), result) in chunk {
+            match result {
+                Ok(check) => {
+                    let cells = [
+                        record.member.as_str().into(),
+                        check.payment_id.as_str().into(),
+                        check.counterparty_limit.into(),
+                        check.sanctions.into(),
+                        Cell::List(&check.matched_fields),
+                        check.policy_version.into(),
+                    ];
+                    writer.write_row(&cells[..column_count])?;
+                }
+                Err(_) if errors.len() > MAX_ERROR_COUNT => {}
+                Err(problem) => errors.push(file.locate_error(line, problem.detail)),
+            }
+        }
+    }
+    writer.finish()?;
+    fail_on_errors(errors)
+}
+
+async fn check_rows(
+    client: &Client,
+    rows: Vec<&Row>,
+) -> Result<Vec<Result<PaymentCheck, Problem>>, ClientError> {
+    let mut splitter = RequestSplitter::default();
+    let mut assign = |record| (splitter.assign_request(record, rows.len()), record);
+    let records = Vec::from_iter(rows.iter().map(|row| assign(&row.1)));
+    let mut results = Vec::with_capacity(rows.len());
+    for request in records.chunk_by(|left, right| left.0 == right.0) {
+        let payments = Vec::from_iter(request.iter().map(|&(_, record)| record));
+        results.extend(client.check_payments(&payments).await?);
+    }
+    Ok(results)
+}
