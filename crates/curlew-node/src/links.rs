@@ -75,9 +75,7 @@ pub(crate) fn get_instance(node: NodeId) -> u8 {
 
 /// Queues `frames`. One that cannot be queued is dropped; the protocol retransmits.
 pub(crate) fn send_frames(endpoint: &Endpoint<NodeId>, frames: Vec<(NodeId, Bytes)>) {
-    for (recipient, frame) in frames {
-        let _ = endpoint.send(recipient, frame);
-    }
+    endpoint.send_all(frames);
 }
 
 /// Forwards `frame` if `sender` asks this node to relay it, and returns whether it does.

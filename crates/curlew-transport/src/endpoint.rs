@@ -14,10 +14,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
+use crate::bulk_writer::{MIN_BULK_QUEUE_BYTES, write_burst};
+use crate::connection::write_queue;
 use crate::link::{Delivery, Link};
 use crate::listener::{bind_listener, run_listener};
 use crate::supervisor::{Services, supervise_link};
-use crate::tls::Session;
 use crate::{ANY_INSTANCE, Config, Event, Peer, PeerId, SendError};
 
 /// The most long frames that are received at once from all instances of one key. Without it, each further
@@ -39,13 +40,12 @@ struct Shared<P: PeerId> {
 }
 
 struct PeerTable<P: PeerId> {
-    by_id: BTreeMap<P, PeerTask<P>>,
+    by_id: foldhash::HashMap<P, PeerTask<P>>,
     ids_by_key: HashMap<(PublicKey, u8), P>,
 }
 
 struct PeerTask<P: PeerId> {
     link: Arc<Link<P>>,
-    accepted_sessions: mpsc::Sender<Box<Session>>,
     _task: TaskGuard,
 }
 
@@ -84,7 +84,7 @@ impl<P: PeerId> Endpoint<P> {
         let endpoint = Self(Arc::new_cyclic(|shared: &Weak<Shared<P>>| {
             let shared = shared.clone();
             let find_peer =
-                move |key, instance| shared.upgrade()?.find_session_sender(key, instance);
+                move |key, instance| shared.upgrade()?.find_link(key, instance);
             let listener_task = listener.map(|listener| {
                 tokio::spawn(run_listener(
                     listener,
@@ -95,7 +95,7 @@ impl<P: PeerId> Endpoint<P> {
             });
             Shared {
                 peers: RwLock::new(PeerTable {
-                    by_id: BTreeMap::new(),
+                    by_id: Default::default(),
                     ids_by_key: HashMap::new(),
                 }),
                 services,
@@ -154,6 +154,23 @@ impl<P: PeerId> Endpoint<P> {
         self.with_link(peer, |link| link.send(message))?
     }
 
+    /// Queues `messages` and writes them without waking a task, in one system call for each peer.
+    /// It never blocks, and drops a message that [`Self::send`] would refuse.
+    pub fn send_all(&self, messages: impl IntoIterator<Item = (P, Bytes)>) {
+        let mut links = Vec::new();
+        for (peer, message) in messages {
+            let _ = self.with_link(peer, |it| links.extend(it.enqueue(message).then(|| it.clone())));
+        }
+        let mut bulk_bytes = 0;
+        links.retain(|link| {
+            let queued_bytes = link.count_queued_bytes();
+            let is_bulk = queued_bytes >= MIN_BULK_QUEUE_BYTES;
+            if is_bulk { bulk_bytes += queued_bytes } else { write_queue(link, 1) }
+            is_bulk
+        });
+        write_burst(&links, bulk_bytes);
+    }
+
     /// Like [`Self::send`], but fails while the peer's queue holds `limit_bytes` or more.
     pub fn send_with_queue_limit(
         &self,
@@ -173,7 +190,7 @@ impl<P: PeerId> Endpoint<P> {
     /// Ends the connection to `peer`, if it has one, and discards all that is unsent, also in the kernel.
     /// A new connection follows as after any failure.
     pub fn abort_connection(&self, peer: P) {
-        let _ = self.with_link(peer, |link| link.abort_request.notify_waiters());
+        let _ = self.with_link(peer, |link| link.request_abort());
     }
 
     /// Returns whether `peer` has an authenticated connection.
@@ -185,7 +202,8 @@ impl<P: PeerId> Endpoint<P> {
     pub fn list_peer_versions(&self) -> Vec<(P, u8)> {
         let table = self.0.peers.read();
         let connected = table.by_id.iter().filter(|(_, task)| task.link.is_connected());
-        connected.map(|(&id, task)| (id, task.link.peer_version.load(Ordering::Relaxed))).collect()
+        let versions = connected.map(|(&id, it)| (id, it.link.peer_version.load(Ordering::Relaxed)));
+        BTreeMap::from_iter(versions).into_iter().collect()
     }
 
     /// The listener's address, with the port that the kernel chose if port 0 was configured.
@@ -207,17 +225,16 @@ impl<P: PeerId> Shared<P> {
     fn spawn_peer_task(&self, peer: Peer<P>, long_frame_permits: Arc<Semaphore>) -> PeerTask<P> {
         let metrics = self.services.metrics.clone();
         let link = Arc::new(Link::new(peer, long_frame_permits, self.events.clone(), metrics));
-        let (accepted_sessions, receiver) = mpsc::channel(1);
         let task =
-            self.runtime.spawn(supervise_link(link.clone(), receiver, self.services.clone()));
-        PeerTask { link, accepted_sessions, _task: TaskGuard(task.abort_handle()) }
+            self.runtime.spawn(supervise_link(link.clone(), self.services.clone()));
+        PeerTask { link, _task: TaskGuard(task.abort_handle()) }
     }
 
-    fn find_session_sender(
+    fn find_link(
         &self,
         key: PublicKey,
         instance: u8,
-    ) -> Option<mpsc::Sender<Box<Session>>> {
+    ) -> Option<Arc<Link<P>>> {
         let table = self.peers.read();
         let find_task = |instance| table.by_id.get(table.ids_by_key.get(&(key, instance))?);
         let task = match instance {
@@ -227,7 +244,7 @@ impl<P: PeerId> Shared<P> {
                 .min_by_key(|task| (task.link.is_connected(), rand::random::<u32>())),
             _ => find_task(instance),
         };
-        Some(task?.accepted_sessions.clone())
+        Some(task?.link.clone())
     }
 }
 

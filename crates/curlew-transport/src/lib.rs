@@ -13,8 +13,9 @@
 //! least once a second. With more than 128 peers, an idle or a full connection takes up to 33 seconds.
 //!
 //! Most of a small message's cost is its system calls and the receiver's wake-up. Messages that
-//! are sent to one peer without an `await` in between share them.
+//! are sent to one peer without an `await` in between, or in one [`Endpoint::send_all`], share them.
 
+mod bulk_writer;
 mod connection;
 mod delay;
 mod descriptors;
@@ -27,6 +28,8 @@ pub mod fuzzing;
 mod link;
 mod listener;
 mod liveness;
+mod moderation;
+mod records;
 mod socket;
 mod supervisor;
 mod telemetry;
@@ -45,6 +48,7 @@ pub use delay::start_delay_proxy;
 pub use descriptors::{get_connection_limit, get_handshake_limit};
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
+pub use moderation::moderate_wake_ups;
 pub use tls::PROTOCOL_VERSIONS;
 pub use tunnel::{TunnelFactory, TunnelSession};
 

@@ -1,4 +1,4 @@
-//! The state that the caller and a peer's task share: the send queue and the receive window.
+//! The state that the caller and a peer's task share: the send queue, the receive window and the connection.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,8 +9,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
 
+use crate::connection::Connection;
+use crate::error::ConnectionError;
 use crate::frame::{Header, encode_header};
 use crate::telemetry::Metrics;
+use crate::tls::Session;
 use crate::{Event, MAX_FRAME_BYTES, Peer, PeerId, SendError};
 
 /// A send queue below this size accepts any message, whatever the other queues hold.
@@ -40,8 +43,8 @@ pub(crate) struct Link<P> {
     pub(crate) long_frame_permits: Arc<Semaphore>,
     /// The latest protocol version of the peer, from its last handshake.
     pub(crate) peer_version: AtomicU8,
-    /// Signalled to abort the current connection.
-    pub(crate) abort_request: Notify,
+    /// Locked before `state`.
+    pub(crate) connection: Mutex<Option<Box<Connection>>>,
     state: Mutex<State>,
     /// Signalled when the send queue falls below its reserve or the connection closes.
     queue_space: Notify,
@@ -57,8 +60,20 @@ struct State {
     queue: VecDeque<Fragment>,
     queued_bytes: usize,
     undelivered_bytes: usize,
-    queue_waker: Option<Waker>,
-    window_waker: Option<Waker>,
+    /// Whether a thread or the task will write the queue without being asked again.
+    has_writer: bool,
+    /// Whether the task waits for space in the receive window.
+    is_window_closed: bool,
+    is_abort_requested: bool,
+    /// The latest session that the listener has accepted, until the task takes it.
+    accepted_session: Option<Box<Session>>,
+    task_waker: Option<Waker>,
+}
+
+impl State {
+    fn wake_task(&self) {
+        self.task_waker.iter().for_each(Waker::wake_by_ref);
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -77,16 +92,49 @@ impl<P: PeerId> Link<P> {
         events: mpsc::UnboundedSender<Delivery<P>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (peer_version, abort_request, state, queue_space) = Default::default();
+        let (peer_version, connection, state, queue_space) = Default::default();
         Self {
             peer,
             long_frame_permits,
             peer_version,
-            abort_request,
+            connection,
             state,
             queue_space,
             events,
             metrics,
+        }
+    }
+
+    /// Sets the waker of the link's task, which never changes.
+    pub(crate) fn register_task(&self, waker: Waker) {
+        self.state.lock().task_waker = Some(waker);
+    }
+
+    /// Makes `session` replace the connection, and any earlier session that still waits.
+    pub(crate) fn offer_session(&self, session: Box<Session>) {
+        let mut state = self.state.lock();
+        if state.status != Status::Retired {
+            state.accepted_session = Some(session);
+            state.wake_task();
+        }
+    }
+
+    pub(crate) fn take_accepted_session(&self) -> Option<Box<Session>> {
+        self.state.lock().accepted_session.take()
+    }
+
+    pub(crate) fn request_abort(&self) {
+        let mut state = self.state.lock();
+        state.is_abort_requested = state.status == Status::Connected;
+        state.wake_task();
+    }
+
+    /// Fails if the connection must end.
+    pub(crate) fn check_interruption(&self) -> Result<(), ConnectionError> {
+        match &*self.state.lock() {
+            State { accepted_session: Some(_), .. } => Err(ConnectionError::Replaced),
+            State { is_abort_requested: true, .. } => Err(ConnectionError::Aborted),
+            _ => Ok(()),
         }
     }
 
@@ -111,13 +159,14 @@ impl<P: PeerId> Link<P> {
     pub(crate) fn retire(self: &Arc<Self>) {
         let mut state = self.state.lock();
         self.close_connection(&mut state);
-        state.status = Status::Retired;
+        (state.status, state.accepted_session) = (Status::Retired, None);
     }
 
     fn close_connection(self: &Arc<Self>, state: &mut State) {
         if state.status == Status::Connected {
             state.status = Status::Disconnected;
             state.queue = VecDeque::new();
+            (state.has_writer, state.is_abort_requested) = (false, false);
             self.release_queue_bytes(state.queued_bytes, state);
             self.metrics.connected_peers.dec();
             self.metrics.disconnects.inc();
@@ -126,7 +175,16 @@ impl<P: PeerId> Link<P> {
     }
 
     pub(crate) fn send(&self, message: Bytes) -> Result<(), SendError> {
-        self.enqueue_message(&mut self.state.lock(), message)
+        self.enqueue_for_task(&mut self.state.lock(), message)
+    }
+
+    /// Queues `message` without waking the task. Returns whether the caller must now write the queue.
+    pub(crate) fn enqueue(&self, message: Bytes) -> bool {
+        self.enqueue_message(&mut self.state.lock(), message) == Ok(true)
+    }
+
+    pub(crate) fn count_queued_bytes(&self) -> usize {
+        self.state.lock().queued_bytes
     }
 
     pub(crate) fn send_with_queue_limit(
@@ -139,7 +197,7 @@ impl<P: PeerId> Link<P> {
             self.metrics.queue_overflows.inc();
             return Err(SendError::QueueFull { queued_bytes: state.queued_bytes });
         }
-        self.enqueue_message(&mut state, message)
+        self.enqueue_for_task(&mut state, message)
     }
 
     pub(crate) async fn send_with_backpressure(&self, message: Bytes) -> Result<(), SendError> {
@@ -152,14 +210,22 @@ impl<P: PeerId> Link<P> {
                     return Err(SendError::Disconnected);
                 }
                 if state.queued_bytes < RESERVED_QUEUE_BYTES {
-                    return self.enqueue_message(&mut state, message);
+                    return self.enqueue_for_task(&mut state, message);
                 }
             }
             queue_space.await;
         }
     }
 
-    fn enqueue_message(&self, state: &mut State, message: Bytes) -> Result<(), SendError> {
+    fn enqueue_for_task(&self, state: &mut State, message: Bytes) -> Result<(), SendError> {
+        if self.enqueue_message(state, message)? {
+            state.wake_task();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the queue had no writer.
+    fn enqueue_message(&self, state: &mut State, message: Bytes) -> Result<bool, SendError> {
         if message.len() > MAX_FRAME_BYTES {
             return Err(SendError::TooLarge { length: message.len() });
         }
@@ -179,19 +245,15 @@ impl<P: PeerId> Link<P> {
         self.metrics.sent_messages.inc();
         let header = Some(encode_header(message.len()));
         state.queue.push_back(Fragment { header, body: message });
-        if let Some(waker) = state.queue_waker.take() {
-            waker.wake();
-        }
-        Ok(())
+        Ok(!std::mem::replace(&mut state.has_writer, true))
     }
 
     /// Moves up to `max_bytes` from the send queue to `fragments`. Returns whether the queue is
-    /// now empty, in which case the next message wakes `waker`.
+    /// now empty. If it is not, the caller remains its writer.
     pub(crate) fn take_fragments(
         &self,
         max_bytes: usize,
         fragments: &mut Vec<Fragment>,
-        waker: &Waker,
     ) -> bool {
         let mut state = self.state.lock();
         let mut taken_bytes = 0;
@@ -212,9 +274,9 @@ impl<P: PeerId> Link<P> {
         }
         if state.queue.is_empty() {
             state.queue.shrink_to(IDLE_QUEUE_CAPACITY);
-            state.queue_waker.get_or_insert_with(|| waker.clone());
         }
-        state.queue.is_empty()
+        state.has_writer = !state.queue.is_empty();
+        !state.has_writer
     }
 
     fn release_queue_bytes(&self, byte_count: usize, state: &mut State) {
@@ -226,14 +288,11 @@ impl<P: PeerId> Link<P> {
         }
     }
 
-    /// Returns whether the receive window has space. If not, `waker` is woken when it has.
-    pub(crate) fn check_receive_window(&self, waker: &Waker) -> bool {
+    /// Returns whether the receive window has space. If not, the task is woken when it has.
+    pub(crate) fn check_receive_window(&self) -> bool {
         let mut state = self.state.lock();
-        let has_space = state.undelivered_bytes < RECEIVE_WINDOW_BYTES;
-        if !has_space {
-            state.window_waker = Some(waker.clone());
-        }
-        has_space
+        state.is_window_closed = state.undelivered_bytes >= RECEIVE_WINDOW_BYTES;
+        !state.is_window_closed
     }
 
     pub(crate) fn deliver_messages(self: &Arc<Self>, messages: &mut Vec<Bytes>) {
@@ -259,9 +318,9 @@ impl<P: PeerId> Link<P> {
         let mut state = self.state.lock();
         state.undelivered_bytes -= get_event_cost(event);
         if state.undelivered_bytes < RECEIVE_WINDOW_BYTES
-            && let Some(waker) = state.window_waker.take()
+            && std::mem::take(&mut state.is_window_closed)
         {
-            waker.wake();
+            state.wake_task();
         }
     }
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use curlew_crypto::PublicKey;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
+use crate::PeerId;
 use crate::error::ConnectionError;
+use crate::link::Link;
 use crate::supervisor::Services;
-use crate::tls::Session;
 
 const BACKLOG: u32 = 4096;
 /// The pause after a failed `accept`, which usually means that file descriptors ran out.
@@ -26,13 +26,13 @@ pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener>
 }
 
 /// Beyond `max_handshakes`, a connection evicts the oldest handshake, so stalled ones cannot lock peers out.
-pub(crate) async fn run_listener<F>(
+pub(crate) async fn run_listener<P: PeerId, F>(
     listener: TcpListener,
     max_handshakes: usize,
     services: Arc<Services>,
     find_peer: F,
 ) where
-    F: Fn(PublicKey, u8) -> Option<mpsc::Sender<Box<Session>>> + Clone + Send + 'static,
+    F: Fn(PublicKey, u8) -> Option<Arc<Link<P>>> + Clone + Send + 'static,
 {
     let mut handshakes = JoinSet::new();
     let mut oldest_first = VecDeque::<(AbortHandle, SocketAddr)>::new();
@@ -65,8 +65,7 @@ pub(crate) async fn run_listener<F>(
                 services.handshaker.accept(socket, find_peer).await
             };
             match admission.await {
-                // Sending fails if the peer was removed meanwhile, which closes the connection.
-                Ok((sessions, session)) => drop(sessions.send(Box::new(session)).await),
+                Ok((link, session)) => link.offer_session(Box::new(session)),
                 Err(error) => report_refusal(&services, address, error),
             }
         });
@@ -93,7 +92,7 @@ mod tests {
         let services = Arc::new(Services::new(keystore, 0, Digest([0; 32])).unwrap());
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(run_listener(listener, 2, services.clone(), |_, _| None));
+        tokio::spawn(run_listener::<u8, _>(listener, 2, services.clone(), |_, _| None));
         let mut streams = Vec::new();
         for _ in 0..3 {
             streams.push(TcpStream::connect(address).await.unwrap());

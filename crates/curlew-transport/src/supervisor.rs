@@ -9,13 +9,11 @@ use std::time::Duration;
 use curlew_crypto::{Digest, Keystore};
 use curlew_timers::Backoff;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::PeerId;
 use crate::connection::run_connection;
 use crate::dialer::Dialer;
-use crate::error::ConnectionError;
 use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
@@ -63,22 +61,20 @@ impl Services {
 
 pub(crate) async fn supervise_link<P: PeerId>(
     link: Arc<Link<P>>,
-    mut accepted_sessions: mpsc::Receiver<Box<Session>>,
     services: Arc<Services>,
 ) {
     let mut backoff = Backoff::default();
     let mut dialer = link.peer.dial_address.as_deref().map(Dialer::new);
-    let mut replacement = None;
+    link.register_task(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
     loop {
-        let mut session = match replacement.take() {
-            Some(session) => session,
-            None => tokio::select! {
-                Some(session) = accepted_sessions.recv() => session,
-                // Boxed, so that a connected task does not keep the handshake's memory.
-                session = Box::pin(dial_until_connected(&link, &services, &mut dialer, &mut backoff)) => {
-                    session
-                }
-            },
+        let accept = poll_fn(|_| link.take_accepted_session().map_or(Poll::Pending, Poll::Ready));
+        let mut session = tokio::select! {
+            biased;
+            session = accept => session,
+            // Boxed, so that a connected task does not keep the handshake's memory.
+            session = Box::pin(dial_until_connected(&link, &services, &mut dialer, &mut backoff)) => {
+                session
+            }
         };
         let name = &link.peer.name;
         session.socket = match session.socket.add_delay(link.peer.added_delay) {
@@ -89,28 +85,15 @@ pub(crate) async fn supervise_link<P: PeerId>(
             }
         };
         // Connection events occupy the window too, which bounds them for a reconnecting peer.
-        poll_fn(|context| match link.check_receive_window(context.waker()) {
+        poll_fn(|_| match link.check_receive_window() {
             true => Poll::Ready(()),
             false => Poll::Pending,
         })
         .await;
-        let abort_request = link.abort_request.notified();
         link.peer_version.store(session.peer_version, Ordering::Relaxed);
         link.mark_connected();
         let start = Instant::now();
-        let error = tokio::select! {
-            biased;
-            Some(session) = accepted_sessions.recv() => {
-                replacement = Some(session);
-                ConnectionError::Replaced
-            }
-            () = abort_request => ConnectionError::Aborted,
-            Err(error) = run_connection(&link, &mut session, services.ticks) => error,
-        };
-        if matches!(error, ConnectionError::Aborted) {
-            session.socket.discard_unsent_bytes();
-        }
-        drop(session);
+        let Err(error) = run_connection(&link, session, services.ticks).await;
         link.mark_disconnected();
         if !link.peer.is_transient {
             services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));

@@ -3,6 +3,8 @@
 //! TLS proves that the peer holds the key it presents. The key is compared with the peer list
 //! afterwards, before any message is sent or read.
 
+pub(crate) mod stream;
+
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -10,21 +12,21 @@ use std::time::Duration;
 
 use curlew_crypto::{Digest, Keystore, PublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, CommonState, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use self::stream::{Side, complete_handshake, receive_record, send_record};
 use crate::error::{ConnectionError, run_with_timeout};
+use crate::records::RecordLayer;
 use crate::socket::Socket;
 
 /// The protocol versions that this release can speak. Two peers connect if they have one in common.
@@ -40,14 +42,16 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 42, 0x30, 5, 0x06, 3, 0x2b, 0x65, 0x70,
 /// A connection on which both sides have admitted each other.
 pub(crate) struct Session {
     pub(crate) socket: Socket,
-    pub(crate) tls: rustls::Connection,
+    pub(crate) records: RecordLayer,
+    /// The ALPN protocol that the listener selected.
+    protocol: Vec<u8>,
     /// The latest protocol version that the peer states it can speak.
     pub(crate) peer_version: u8,
 }
 
 pub(crate) struct Handshaker {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
     instance: u8,
     versions: RangeInclusive<u8>,
 }
@@ -86,6 +90,7 @@ pub(crate) fn create_configs(
             identity.clone(),
         )));
     client.alpn_protocols = protocols.clone();
+    client.enable_secret_extraction = true;
     client.enable_sni = false;
     client.resumption = Resumption::disabled();
 
@@ -94,6 +99,7 @@ pub(crate) fn create_configs(
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
     server.alpn_protocols = protocols;
+    server.enable_secret_extraction = true;
     server.send_tls13_tickets = 0;
     server.session_storage = Arc::new(NoServerSessionStorage {});
 
@@ -114,7 +120,7 @@ impl Handshaker {
         let mut protocols = list_protocols("curlew", versions.clone(), network_id);
         protocols.push(VERSION_EXCHANGE_PROTOCOL.into());
         let (client, server) = create_configs(keystore, protocols)?;
-        Ok(Self { connector: client.into(), acceptor: server.into(), instance, versions })
+        Ok(Self { client, server, instance, versions })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -125,19 +131,20 @@ impl Handshaker {
         expected_instance: u8,
     ) -> Result<Session, ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            let name = get_server_name();
-            let mut stream = self.connector.connect(name, socket).await.map_err(convert_error)?;
-            check_peer_key(stream.get_ref().1, expected)?;
-            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
-                return Err(self.exchange_versions(stream).await?);
+            let tls = UnbufferedClientConnection::new(self.client.clone(), get_server_name())?;
+            let (actual, mut session) = start_session(tls, socket).await?;
+            if actual != expected {
+                return Err(ConnectionError::KeyMismatch { expected, actual });
             }
-            stream.write_all(&[self.instance, expected_instance, *self.versions.end()]).await?;
-            stream.flush().await?;
+            self.check_protocol(&mut session).await?;
+            let Session { socket, records, peer_version, .. } = &mut session;
+            let greeting = [self.instance, expected_instance, *self.versions.end()];
+            send_record(records, socket, &greeting).await?;
             // A TLS 1.3 client finishes before the server has seen its key, so the listener
             // confirms admission with its latest version.
-            let peer_version = stream.read_u8().await.map_err(|_| ConnectionError::NotAdmitted)?;
-            let (socket, tls) = stream.into_inner();
-            Ok(Session { socket, tls: tls.into(), peer_version })
+            [*peer_version] =
+                receive_record(records, socket).await.or(Err(ConnectionError::NotAdmitted))?;
+            Ok(session)
         })
         .await
     }
@@ -149,35 +156,30 @@ impl Handshaker {
         find_peer: impl FnOnce(PublicKey, u8) -> Option<T>,
     ) -> Result<(T, Session), ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            let mut stream = self.acceptor.accept(socket).await.map_err(convert_error)?;
-            let key = get_peer_key(stream.get_ref().1)?;
-            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
-                return Err(self.exchange_versions(stream).await?);
-            }
-            let mut greeting = [0; 3];
-            stream.read_exact(&mut greeting).await?;
-            let [dialer_instance, actual, peer_version] = greeting;
+            let tls = UnbufferedServerConnection::new(self.server.clone())?;
+            let (key, mut session) = start_session(tls, socket).await?;
+            self.check_protocol(&mut session).await?;
+            let Session { socket, records, .. } = &mut session;
+            let [dialer_instance, actual, peer_version] = receive_record(records, socket).await?;
             if actual != self.instance {
                 return Err(ConnectionError::InstanceMismatch { expected: self.instance, actual });
             }
             let peer = find_peer(key, dialer_instance).ok_or(ConnectionError::UnknownKey(key))?;
-            stream.write_u8(*self.versions.end()).await?;
-            stream.flush().await?;
-            let (socket, tls) = stream.into_inner();
-            Ok((peer, Session { socket, tls: tls.into(), peer_version }))
+            send_record(records, socket, &[*self.versions.end()]).await?;
+            Ok((peer, Session { peer_version, ..session }))
         })
         .await
     }
 
-    /// Returns the reason that the peer shares no other protocol.
-    async fn exchange_versions(
-        &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> std::io::Result<ConnectionError> {
+    /// Fails with the reason, if the peer shares no protocol but the exchange of versions.
+    async fn check_protocol(&self, session: &mut Session) -> Result<(), ConnectionError> {
+        let Session { socket, records, protocol, .. } = session;
+        if protocol != VERSION_EXCHANGE_PROTOCOL {
+            return Ok(());
+        }
         let expected = u32::from(*self.versions.end());
-        stream.write_u32(expected).await?;
-        stream.flush().await?;
-        Ok(match stream.read_u32().await? {
+        send_record(records, socket, &expected.to_be_bytes()).await?;
+        Err(match u32::from_be_bytes(receive_record(records, socket).await?) {
             actual if u8::try_from(actual).is_ok_and(|it| self.versions.contains(&it)) => {
                 ConnectionError::NetworkMismatch
             }
@@ -186,15 +188,20 @@ impl Handshaker {
     }
 }
 
-fn convert_error(error: std::io::Error) -> ConnectionError {
-    match error.downcast::<Error>() {
-        Ok(
+/// Runs the TLS handshake, and returns the key that the peer has proved.
+async fn start_session(
+    mut tls: impl Side,
+    mut socket: Socket,
+) -> Result<(PublicKey, Session), ConnectionError> {
+    complete_handshake(&mut tls, &mut socket).await.map_err(|error| match error {
+        ConnectionError::Tls(
             Error::NoApplicationProtocol
             | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
         ) => ConnectionError::UnreportedVersion,
-        Ok(error) => error.into(),
-        Err(error) => error.into(),
-    }
+        error => error,
+    })?;
+    let (key, protocol) = (get_peer_key(&tls)?, tls.alpn_protocol().unwrap_or_default().to_vec());
+    Ok((key, Session { socket, records: tls.into_record_layer()?, protocol, peer_version: 0 }))
 }
 
 pub(crate) fn check_peer_key(
@@ -349,7 +356,7 @@ mod tests {
             );
             let protocol = &list_protocols("curlew", expected..=expected, Digest([0; 32]))[0];
             for (session, range) in [accepted.unwrap().1, dialed.unwrap()].iter().zip(ranges) {
-                assert_eq!(session.tls.alpn_protocol(), Some(&protocol[..]));
+                assert_eq!(session.protocol, *protocol);
                 assert_eq!(session.peer_version, *range.end());
             }
         }
