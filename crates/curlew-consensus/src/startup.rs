@@ -14,8 +14,8 @@ use crate::ordering::{self, JournalStorage, VoteJournal};
 use crate::storage::lock_data_directory;
 use crate::{Config, ConsensusError, Handle, StateMachine, sync};
 
-/// The runtime's worker threads, which also run the caller's tasks.
-const WORKER_THREAD_COUNT: usize = 2;
+/// The runtime's worker threads, which also run the caller's tasks. Two would wake each other for most messages.
+const WORKER_THREAD_COUNT: usize = 1;
 
 /// Runs a ledger node, and `application` beside it on the node's tokio runtime.
 ///

@@ -113,8 +113,8 @@ pub struct GatewayConfig {
     /// `advice-mirror` in `data_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advice_mirror_directory: Option<PathBuf>,
-    /// The threads for HTTP, the links and the state machine. One uses the least CPU, but limits
-    /// the member to about 20,000 payments a second on a saturated machine.
+    /// The threads for HTTP, the links and the state machine. One uses the least CPU. Proofs and
+    /// large bursts of deals have their own.
     #[serde(default = "get_default_thread_count")]
     pub thread_count: NonZeroU8,
     /// The number of screening keys to which every payment is padded, so that its public size says nothing
@@ -159,7 +159,7 @@ impl GatewayConfig {
 
 /// The default of [`GatewayConfig::thread_count`].
 pub const fn get_default_thread_count() -> NonZeroU8 {
-    NonZeroU8::new(2).expect("2 is not zero")
+    NonZeroU8::MIN
 }
 
 /// A [`SizeClass`] as its number of keys.

@@ -13,7 +13,6 @@ mod ledger;
 mod links;
 pub mod membership;
 mod monitoring;
-mod poll_interval;
 mod process;
 mod upgrade;
 

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
 use curlew_ledger_client::describe_ledger_peer;
 use curlew_messages::entry::MAX_ENTRY_BYTES;
 use curlew_messages::message::MAX_CONTROL_FRAME_BYTES;
@@ -71,11 +70,6 @@ pub(crate) fn get_instance(node: NodeId) -> u8 {
         }
         _ => 0,
     }
-}
-
-/// Queues `frames`. One that cannot be queued is dropped; the protocol retransmits.
-pub(crate) fn send_frames(endpoint: &Endpoint<NodeId>, frames: Vec<(NodeId, Bytes)>) {
-    endpoint.send_all(frames);
 }
 
 /// Forwards `frame` if `sender` asks this node to relay it, and returns whether it does.

@@ -11,8 +11,11 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_disk::write_durably;
 use curlew_messages::genesis::Auditor;
 use curlew_messages::{Network, NodeId, ProtocolVersion};
+use curlew_transport::moderate_wake_ups;
 use futures::future::{BoxFuture, FutureExt, Shared};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::config::{NodeConfig, Role};
@@ -64,7 +67,7 @@ impl Identity {
             let name = network.get_name(NodeId::Ledger(firm));
             bail!("{name} is retired or has a later key; destroy {}", config.key_file.display());
         }
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        Builder::new_current_thread().enable_all().build()?.block_on(async {
             tokio::select! {
                 identity = wait_for_admission(network, keystore, instance) => identity.map(Some),
                 result = wait_for_shutdown() => result.map(|()| None),
@@ -195,6 +198,38 @@ pub(crate) fn lower_thread_priority(priority: ThreadPriority) {
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(priority as i32);
     }
+}
+
+/// Returns the builder of a single-threaded runtime for links and the state machine that they feed.
+pub(crate) fn configure_event_loop() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    moderate_wake_ups(&mut builder).enable_all();
+    builder
+}
+
+/// Runs `future` with `runtime` on a new thread. Dropping the returned future cancels it.
+pub(crate) async fn run_on_thread<T: Send + 'static>(
+    name: &str,
+    mut runtime: Builder,
+    future: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (mut sender, result) = oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let output = runtime.build().map_err(Into::into).and_then(|runtime| {
+            // A task is polled without the further system call that follows a wake-up of `block_on`.
+            let task = runtime.spawn(future);
+            let output = runtime.block_on(async {
+                tokio::select! {
+                    output = task => output?,
+                    () = sender.closed() => bail!("the thread is cancelled"),
+                }
+            });
+            runtime.shutdown_background();
+            output
+        });
+        let _ = sender.send(output);
+    })?;
+    result.await?
 }
 
 /// The monotonic time that the state machines run on.

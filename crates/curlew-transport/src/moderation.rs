@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Builder;
 
 /// The time between two polls during a burst.
-static POLL_INTERVAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var(format!("X_POLL_{}", std::env::args().nth(1).unwrap_or_default())).map_or(500, |it| it.parse().unwrap())));
+const POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 thread_local! {
     /// The socket reads since the thread last had no work.
     static READ_COUNT: Cell<u32> = const { Cell::new(0) };
-    /// When the thread last finished work that included a read, or a sleep after it.
+    /// When the thread last finished work that included a read.
     static LAST_READ_END: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -39,6 +39,38 @@ pub fn moderate_wake_ups(builder: &mut Builder) -> &mut Builder {
 
 /// Returns how long to sleep after `read_count` reads, `elapsed` after the previous reads were handled.
 fn compute_pause(read_count: u32, elapsed: Option<Duration>) -> Duration {
-    let is_dense = elapsed.is_some_and(|it| it < *POLL_INTERVAL * read_count);
-    if is_dense { *POLL_INTERVAL } else { Duration::ZERO }
+    let is_dense = elapsed.is_some_and(|it| it < POLL_INTERVAL * read_count);
+    if is_dense { POLL_INTERVAL } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_dense_reads_cause_a_pause() {
+        for (read_count, elapsed_us, is_expected) in
+            [(1, 100, true), (1, 600, false), (2, 600, true), (3, 40_000, false)]
+        {
+            let pause = compute_pause(read_count, Some(Duration::from_micros(elapsed_us)));
+            assert_eq!(pause == POLL_INTERVAL, is_expected, "{read_count} in {elapsed_us} µs");
+        }
+    }
+
+    #[test]
+    fn wake_up_and_timer_during_the_sleep_are_not_lost() {
+        let runtime = moderate_wake_ups(&mut Builder::new_current_thread()).enable_time().build();
+        runtime.unwrap().block_on(async {
+            let task = tokio::spawn(async move {
+                for _ in 0..20 {
+                    READ_COUNT.set(u32::MAX);
+                    let sleep = || std::thread::sleep(POLL_INTERVAL / 4);
+                    tokio::task::spawn_blocking(sleep).await.unwrap();
+                    READ_COUNT.set(u32::MAX);
+                    tokio::time::sleep(POLL_INTERVAL / 4).await;
+                }
+            });
+            assert!(tokio::time::timeout(Duration::from_mins(1), task).await.unwrap().is_ok());
+        });
+    }
 }

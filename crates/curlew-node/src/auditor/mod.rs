@@ -21,10 +21,10 @@ use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
 use crate::config::{AuditorConfig, Role};
 use crate::data_directory::DataDirectory;
-use crate::links::{relay_frame, send_frames, start_endpoint};
+use crate::links::{relay_frame, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
-use crate::process::{Clock, Identity, wait_for_shutdown};
+use crate::process::{Clock, Identity, configure_event_loop, wait_for_shutdown};
 
 /// The most transport events handled before the auditor sends what is due.
 const MAX_EVENTS_PER_ROUND: usize = 64;
@@ -50,8 +50,7 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let mut auditor = Auditor::new(network, id, keystore, recovery.open_items)?;
     let nonce = Secret::generate().expose().first_chunk().copied().map(u64::from_le_bytes);
     auditor.start_disk_check(store.counter(), nonce.expect("a secret is longer than a nonce"));
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_all().build()?.block_on(async {
+    configure_event_loop().build()?.block_on(async {
         tokio::select! {
             result = tokio::spawn(drive_auditor(config, identity, auditor, store)) => result?,
             result = wait_for_shutdown() => result,
@@ -137,7 +136,7 @@ async fn drive_auditor(
         for (recipient, frame) in hooks.filter_frames(auditor.poll_frames()) {
             router.send_frame(now_ms, recipient, frame);
         }
-        send_frames(&endpoint, router.poll_frames(now_ms));
+        endpoint.send_all(router.poll_frames(now_ms));
         monitor.refresh(now_ms, || describe_status(&auditor, &router, now_ms));
     }
 }

@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use curlew_follower::recency::Recency;
 use curlew_gateway::recovery::Recovery;
@@ -19,10 +18,8 @@ use tokio::time::Instant;
 use super::recency::QUERY_INTERVAL_MS;
 use super::requests::Clients;
 use crate::behaviour::Hooks;
-use crate::links::send_frames;
 use crate::membership::RosterUpdater;
 use crate::monitoring::{Monitor, NodeStatus, Sample};
-use crate::poll_interval::PollInterval;
 use crate::process::Clock;
 
 /// The most calls that wait for the driver; callers then wait too.
@@ -32,9 +29,6 @@ const MAX_EVENTS_PER_ROUND: usize = 64;
 /// A job for at most this many payments takes about a millisecond and runs on the driver's task,
 /// which saves two wake-ups.
 const MAX_INLINE_PAYMENT_COUNT: usize = 32;
-/// With this many undecided payments, a single thread wakes at most once in this interval.
-const MIN_BUSY_PAYMENT_COUNT: usize = 8;
-const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the state of departed clients is freed.
 const CLEANUP_INTERVAL_MS: u64 = 1000;
 
@@ -168,7 +162,6 @@ impl Driver {
         mut self,
         mut events: Events<NodeId>,
         mut monitor: Monitor,
-        poll_interval: Option<PollInterval>,
     ) -> anyhow::Result<()> {
         let (mut cleanup_due_ms, mut query_due_ms) = (0, 0);
         // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
@@ -201,14 +194,6 @@ impl Driver {
             self.gateway.handle_timeout(now_ms)?;
             self.roster.update_roster(self.gateway.network())?;
             self.publish_output(now_ms);
-            if let Some(poll_interval) = &poll_interval {
-                let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;
-                poll_interval.set_interval(if is_busy {
-                    BUSY_POLL_INTERVAL
-                } else {
-                    Duration::ZERO
-                });
-            }
             monitor.refresh(now_ms, || describe_status(&self, now_ms));
             if now_ms >= cleanup_due_ms {
                 cleanup_due_ms = now_ms + CLEANUP_INTERVAL_MS;
@@ -260,10 +245,10 @@ impl Driver {
         }
         if let Some(endpoint) = &self.replica_endpoint {
             let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
-            send_frames(endpoint, to_replicas.collect());
+            endpoint.send_all(to_replicas);
         }
         frames.into_iter().for_each(|(peer, frame)| self.router.send_frame(now_ms, peer, frame));
-        send_frames(&self.endpoint, self.router.poll_frames(now_ms));
+        self.endpoint.send_all(self.router.poll_frames(now_ms));
         for peer in self.gateway.poll_aborted_connections() {
             self.endpoint.abort_connection(peer);
         }

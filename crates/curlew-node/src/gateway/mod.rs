@@ -62,8 +62,7 @@ use crate::config::{ConfigFile, GatewayConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::Monitor;
-use crate::poll_interval::PollInterval;
-use crate::process::{Identity, wait_for_shutdown};
+use crate::process::{Identity, configure_event_loop, wait_for_shutdown};
 
 /// The most threads for proofs, large requests and index reads. They start on demand.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
@@ -81,14 +80,13 @@ pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
     // It outlives each runtime, so that a signal during a restart is not lost.
     let mut shutdown = pin!(wait_for_shutdown());
     run_with_storage(&config, &identity, member, |storage| {
-        let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
+        let runtime = build_runtime(config.thread_count.get().into())?;
         let serve = serve_gateway(
             &api_settings,
             identity.reload_roster(&config.node)?,
             member,
             keys.clone(),
             storage,
-            poll_interval,
             &mut shutdown,
         );
         runtime.block_on(serve)
@@ -107,15 +105,12 @@ fn load_identity(config: &GatewayConfig) -> anyhow::Result<Option<(Identity, Mem
     Ok(Some((Identity { node: NodeId::from_replica(member, replica), ..identity }, member)))
 }
 
-/// Several workers wake each other for most messages, which costs up to a sixth of a gateway's CPU.
-/// See journal/gateway-cost.md.
-fn build_runtime(thread_count: usize) -> io::Result<(Runtime, Option<PollInterval>)> {
-    let is_single = thread_count == 1;
+/// Several workers wake each other for most messages. See journal/link-cost.md.
+fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
     let mut builder =
-        if is_single { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    let poll_interval = is_single.then(|| PollInterval::install(&mut builder));
+        if thread_count == 1 { configure_event_loop() } else { Builder::new_multi_thread() };
     builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-    Ok((builder.enable_all().build()?, poll_interval))
+    builder.enable_all().build()
 }
 
 async fn serve_gateway(
@@ -124,7 +119,6 @@ async fn serve_gateway(
     member: MemberId,
     keys: MemberKeys,
     storage: Storage,
-    poll_interval: Option<PollInterval>,
     mut shutdown: impl Future<Output = anyhow::Result<()>> + Unpin,
 ) -> anyhow::Result<()> {
     // The first poll installs the signal handlers.
@@ -221,7 +215,7 @@ async fn serve_gateway(
     tokio::select! {
         result = drain => result,
         Some(result @ (Err(_) | Ok(Err(_)))) = advice_writer.join_next() => Ok(result??),
-        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => result?,
+        result = tokio::spawn(driver.run(events, monitor)) => result?,
         true = async { networks.wait_for(|it| !it.is_current(NodeId::Gateway(member))).await.is_ok() } => {
             info!("the member has left the network, so its gateway stops");
             Ok(())

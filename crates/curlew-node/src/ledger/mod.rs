@@ -49,7 +49,7 @@ use crate::config::{LedgerConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::{Monitor, NodeStatus, Sample};
-use crate::process::{Clock, Identity, wait_for_shutdown};
+use crate::process::{Clock, Identity, configure_event_loop, run_on_thread, wait_for_shutdown};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -97,7 +97,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         policies: policies.clone(),
         segments: segments.clone(),
     };
-    curlew_consensus::run(consensus_config, state_machine, |consensus| async move {
+    let serve = |consensus: Handle| async move {
         let mut registry = Registry::default();
         metrics::LedgerMetrics::register(&mut registry, status.clone(), network.clone());
         let (endpoint, events) =
@@ -157,6 +157,10 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             Err(error) = backfill => Err(error).context("cannot store a segment"),
             result = wait_for_shutdown() => result,
         }
+    };
+    // The other roles' messages delay no vote, and workers that share them would wake each other for most.
+    curlew_consensus::run(consensus_config, state_machine, |consensus| {
+        run_on_thread("server", configure_event_loop(), serve(consensus))
     })?
 }
 

@@ -10,10 +10,9 @@ use curlew_ledger::witness::{LedgerView, LogWrite, Witness, WitnessInput};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
 use curlew_transport::Endpoint;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
-use crate::links::send_frames;
-use crate::process::{Clock, Identity};
+use crate::process::{Clock, Identity, run_on_thread};
 
 /// The most entries that wait for the witness. A further one reaches only the ledger.
 pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 1024;
@@ -36,12 +35,10 @@ impl WitnessDriver {
         directory: PathBuf,
     ) -> anyhow::Result<()> {
         let context = format!("cannot use the witness log in {}", directory.display());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let (sender, result) = oneshot::channel();
-        std::thread::Builder::new().name("witness".into()).spawn(move || {
-            sender.send(runtime.block_on(self.drive_witness(identity, firm, directory)))
-        })?;
-        result.await?.context(context)
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time();
+        let witness = self.drive_witness(identity, firm, directory);
+        run_on_thread("witness", runtime, witness).await.context(context)
     }
 
     async fn drive_witness(
@@ -78,7 +75,7 @@ impl WitnessDriver {
                 log.write_record(&record, replaces_log)?;
                 witness.handle_synced();
             }
-            send_frames(&self.endpoint, witness.poll_frames());
+            self.endpoint.send_all(witness.poll_frames());
             for entry in witness.poll_entries() {
                 // The witness repeats an entry that a full mempool drops.
                 let _ = self.consensus.submit(entry);
