@@ -42,6 +42,8 @@ pub struct ReadBarrier {
     recency: Option<Recency>,
     reported_heights: BTreeMap<FirmId, u64>,
     request_due_ms: u64,
+    /// Whether the running query sends no request, and yields to one that does.
+    is_passive: bool,
 }
 
 impl ReadBarrier {
@@ -54,6 +56,17 @@ impl ReadBarrier {
     pub fn request_query(&mut self) -> u64 {
         self.requested_id = self.get_next_query_id();
         self.requested_id
+    }
+
+    /// Starts a query that sends nothing, and returns its id, unless a query runs or is requested. The caller
+    /// passes [`Self::handle_reply`] only heights that the ledger nodes have read after this call.
+    pub fn start_passive_query(&mut self) -> Option<u64> {
+        if !self.is_completed(self.requested_id) {
+            return None;
+        }
+        (self.started_id, self.is_passive) = (self.request_query(), true);
+        self.reported_heights.clear();
+        Some(self.started_id)
     }
 
     /// The result of the latest completed query.
@@ -103,11 +116,12 @@ impl ReadBarrier {
         if has_completed {
             self.recency = Some(Recency { query_id: self.started_id, height });
         }
-        if self.is_completed(self.started_id) && self.started_id < self.requested_id {
-            (self.started_id, self.request_due_ms) = (self.requested_id, 0);
+        let is_replaceable = self.is_passive || self.is_completed(self.started_id);
+        if is_replaceable && self.started_id < self.requested_id {
+            (self.started_id, self.request_due_ms, self.is_passive) = (self.requested_id, 0, false);
             self.reported_heights.clear();
         }
-        if !self.is_completed(self.started_id) && now_ms >= self.request_due_ms {
+        if !self.is_passive && !self.is_completed(self.started_id) && now_ms >= self.request_due_ms {
             self.request_due_ms = now_ms + REQUEST_INTERVAL_MS;
             let request_id = self.started_id;
             #[allow(clippy::match_single_binding)]
@@ -133,5 +147,38 @@ impl ReadBarrier {
 
     fn list_reports(&self, network: &Network) -> impl Iterator<Item = u64> {
         network.voting_firms().filter_map(|firm| self.reported_heights.get(&firm).copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether `barrier` completes a query, and how many requests it sends.
+    fn advance_barrier(barrier: &mut ReadBarrier, follower: &mut Follower) -> (bool, usize) {
+        let mut outbox = Outbox::default();
+        (barrier.advance(1000, 7, follower, &mut outbox), outbox.take().len())
+    }
+
+    #[test]
+    fn passive_query_sends_nothing_and_yields_to_a_requested_one() {
+        let genesis = serde_json::from_str(include_str!("../../../fixtures/0.1.0/genesis.json"));
+        let network = std::sync::Arc::new(Network::new(genesis.unwrap()).unwrap());
+        let (mut barrier, follower) = (ReadBarrier::default(), &mut Follower::new(network.clone(), 0, 8));
+        let reply_to = |barrier: &mut ReadBarrier, id| network.firms().for_each(|it| barrier.handle_reply(it, id, 7));
+        let first_id = barrier.start_passive_query().unwrap();
+        assert_eq!(advance_barrier(&mut barrier, follower), (false, 0));
+        reply_to(&mut barrier, first_id);
+        assert_eq!(advance_barrier(&mut barrier, follower), (true, 0));
+        assert!(barrier.is_completed(first_id));
+
+        let passive_id = barrier.start_passive_query().unwrap();
+        let requested_id = barrier.request_query();
+        assert_eq!(advance_barrier(&mut barrier, follower), (false, network.firms().count()));
+        assert_eq!(barrier.start_passive_query(), None);
+        reply_to(&mut barrier, passive_id);
+        assert_eq!(advance_barrier(&mut barrier, follower), (false, 0));
+        reply_to(&mut barrier, requested_id);
+        assert!(advance_barrier(&mut barrier, follower).0 && barrier.is_completed(passive_id));
     }
 }

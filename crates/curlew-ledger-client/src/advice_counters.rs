@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use curlew_messages::message::{Message, SealedCounter};
-use curlew_messages::{NodeId, codec};
+use curlew_counters::CollectedRound;
+use curlew_messages::advice_counter::{CounterSwap, SealedCounter};
+use curlew_messages::message::Message;
+use curlew_messages::{FirmId, NodeId, codec};
+use curlew_rules::MemberId;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::LedgerClient;
 
@@ -26,6 +29,32 @@ pub enum CounterGroup {
 }
 
 impl LedgerClient {
+    /// Returns the round for [`Self::collect_advice_counter`], or `None` if `counter` must take
+    /// [`Self::swap_advice_counter`]. Call it once for each counter, in order.
+    pub fn route_advice_counter(
+        &self,
+        unix_ms: u64,
+        member: MemberId,
+        counter: SealedCounter,
+    ) -> Option<CollectedRound> {
+        let (network, request_id) = (self.get_network(), self.allocate_request_id());
+        let is_connected = |node| self.endpoint.is_connected(node);
+        self.counter_route.lock().start_round(unix_ms, &network, member, request_id, counter, is_connected)
+    }
+
+    /// Stores a counter at a quorum of ledger nodes through a collector, and returns their stored heights.
+    pub async fn collect_advice_counter(&self, round: CollectedRound) -> Option<Vec<(FirmId, u64)>> {
+        let (requests, timeout) =
+            ([Message::CollectCounter(round.request.clone())], Duration::from_millis(round.timeout_ms));
+        let nodes = [(0, NodeId::Auditor(round.collector))].into();
+        let replies = self.create_query(&requests, timeout, nodes).receive_replies().await;
+        let receipts = match replies.as_ref().map(|(_, frames)| codec::decode(&frames[0])) {
+            Some(Ok(Message::CounterReceipts(reply))) => reply.receipts,
+            _ => Vec::new(),
+        };
+        self.counter_route.lock().finish_collected_round(&self.get_network(), &round, &receipts)
+    }
+
     /// Stores `counter` at a quorum of either group, and returns the group with its unverified previous values.
     pub async fn swap_advice_counter(
         &self,
@@ -43,12 +72,17 @@ impl LedgerClient {
             sleep(FALLBACK_DELAY).await;
             swap(CounterGroup::Auditors).await
         };
-        tokio::select! {
+        let start = Instant::now();
+        let result = tokio::select! {
             biased;
             Some(previous) = swap(CounterGroup::LedgerNodes) => Some(previous),
             Some(previous) = fall_back => Some(previous),
             else => None,
-        }
+        };
+        let is_at_ledger = matches!(result, Some((CounterGroup::LedgerNodes, _)));
+        let duration_ms = is_at_ledger.then(|| start.elapsed().as_millis() as u64);
+        self.counter_route.lock().finish_direct_round(duration_ms);
+        result
     }
 
     /// Returns the unverified counters of `group`, unless no quorum replies in time. It waits for the others too,
@@ -87,8 +121,8 @@ impl LedgerClient {
         node: (usize, NodeId),
         counter: Option<SealedCounter>,
     ) -> Option<SealedCounter> {
-        let request =
-            Message::SwapAdviceCounter { request_id: self.allocate_request_id(), counter };
+        let request_id = self.allocate_request_id();
+        let request = Message::SwapAdviceCounter(CounterSwap { request_id, counter });
         let mut query = self.create_query(&[request], SWAP_TIMEOUT, [node].into());
         match codec::decode(&query.receive_replies().await?.1[0]) {
             Ok(Message::AdviceCounter { previous, .. }) => Some(previous),

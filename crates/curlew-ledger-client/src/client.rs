@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_counters::Route;
+use curlew_messages::advice_counter::{CollectionRequest, CounterReceipts, CounterSwap};
 use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, Message};
 use curlew_messages::segment::SegmentRequest;
@@ -32,7 +34,9 @@ impl ReplyKey {
             | Message::Evidence { request_id, .. }
             | Message::SegmentRequest { request_id, .. }
             | Message::SegmentReply { request_id, .. }
-            | Message::SwapAdviceCounter { request_id, .. }
+            | Message::SwapAdviceCounter(CounterSwap { request_id, .. })
+            | Message::CollectCounter(CollectionRequest { request_id, .. })
+            | Message::CounterReceipts(CounterReceipts { request_id, .. })
             | Message::AdviceCounter { request_id, .. }
             | Message::GetBatchEvidence { request_id, .. }
             | Message::BatchEvidence { request_id, .. }
@@ -71,13 +75,15 @@ type ReplySender = mpsc::UnboundedSender<(NodeId, Bytes)>;
 
 /// Queries the ledger nodes, and trusts none of them.
 pub struct LedgerClient {
-    endpoint: Endpoint<NodeId>,
+    pub(crate) endpoint: Endpoint<NodeId>,
     network: watch::Receiver<Arc<Network>>,
     selection: NodeSelection,
     /// The index, among the roster's ledger nodes, of the one to ask first, by [`NodeSelection`].
     first_node_indices: [AtomicUsize; 2],
     next_request_id: AtomicU64,
     waiters: Mutex<HashMap<(NodeId, ReplyKey), Vec<ReplySender>>>,
+    /// How a gateway sends its advice counters.
+    pub(crate) counter_route: Mutex<Route>,
 }
 
 impl LedgerClient {
@@ -88,12 +94,16 @@ impl LedgerClient {
         network: watch::Receiver<Arc<Network>>,
         selection: NodeSelection,
     ) -> Self {
-        let (first_node_indices, next_request_id, waiters) = Default::default();
-        Self { endpoint, network, selection, first_node_indices, next_request_id, waiters }
+        let (first_node_indices, next_request_id, waiters, counter_route) = Default::default();
+        Self { endpoint, network, selection, first_node_indices, next_request_id, waiters, counter_route }
     }
 
     /// Passes `frame`, which decodes to `message`, to the queries that await it from `sender`.
     pub fn handle_message(&self, sender: NodeId, message: &Message<'_>, frame: &Bytes) {
+        // A reply that no query awaits any more has a key too.
+        if let (NodeId::Ledger(firm), &Message::AdviceCounter { key: Some(key), .. }) = (sender, message) {
+            self.counter_route.lock().handle_key(firm, key);
+        }
         let Some(key) = ReplyKey::from_message(message) else { return };
         for waiter in self.waiters.lock().remove(&(sender, key)).unwrap_or_default() {
             let _ = waiter.send((sender, frame.clone()));
@@ -193,8 +203,10 @@ impl Query<'_> {
                 let Some((index, mut frames)) = self.replies.remove(&node) else { continue };
                 frames.push(frame);
                 if frames.len() == self.requests.len() {
-                    self.client.first_node_indices[NodeSelection::Sticky as usize]
-                        .store(index, Ordering::Relaxed);
+                    if matches!(node, NodeId::Ledger(_)) {
+                        self.client.first_node_indices[NodeSelection::Sticky as usize]
+                            .store(index, Ordering::Relaxed);
+                    }
                     return Some((node, frames));
                 }
                 self.send_next_request(node, index, frames);

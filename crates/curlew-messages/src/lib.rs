@@ -4,6 +4,7 @@
 //! Nothing here depends on a role's state machine, performs I/O or reads a clock.
 
 pub mod activation;
+pub mod advice_counter;
 pub mod announcement;
 pub mod answer_key;
 mod answer_list;

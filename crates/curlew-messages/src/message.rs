@@ -9,6 +9,7 @@ use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
+use crate::advice_counter::{CollectionRequest, CounterKey, CounterReceipts, CounterSwap, CounterWriteResults, CounterWrites, SealedCounter};
 use crate::announcement::Announcement;
 use crate::answer_key::{KeyDeposit, KeyRelease};
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
@@ -315,12 +316,7 @@ pub enum Message<'a> {
     Endorsement(u64, Endorsement),
     /// From a gateway to a ledger node or auditor: asks for the sender's stored counter, and replaces it.
     #[tag(50)]
-    SwapAdviceCounter {
-        /// Repeated in the reply.
-        request_id: u64,
-        /// The new value, or `None` to keep the stored one.
-        counter: Option<SealedCounter>,
-    },
+    SwapAdviceCounter(CounterSwap),
     /// The reply to [`Self::SwapAdviceCounter`].
     #[tag(51)]
     AdviceCounter {
@@ -328,7 +324,21 @@ pub enum Message<'a> {
         request_id: u64,
         /// The value before the request; all zeros if there was none.
         previous: SealedCounter,
+        /// From a ledger node, the key for counters that take a collector.
+        key: Option<CounterKey>,
     },
+    /// From a gateway to a [collector](crate::advice_counter): its next counter.
+    #[tag(70)]
+    CollectCounter(CollectionRequest),
+    /// From a collector to a ledger node: the counters of one round.
+    #[tag(71)]
+    CounterWrites(CounterWrites),
+    /// From a ledger node: the reply to [`Self::CounterWrites`].
+    #[tag(72)]
+    CounterWriteResults(CounterWriteResults),
+    /// From a collector: the reply to [`Self::CollectCounter`].
+    #[tag(73)]
+    CounterReceipts(CounterReceipts),
     /// From a gateway to a ledger node: like [`Self::GetEvidence`], for several transactions of a batch.
     #[tag(52)]
     GetBatchEvidence {
@@ -405,11 +415,6 @@ pub enum Message<'a> {
         Vec<(u64, Vec<SignedVote>)>,
     ),
 }
-
-/// The number of writes to a gateway's advice log, under randomized authenticated encryption with its
-/// member's key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedCounter(#[serde(with = "serde_bytes")] pub [u8; 40]);
 
 /// The limit on frames other than deals and those from ledger nodes.
 pub const MAX_CONTROL_FRAME_BYTES: usize = 4 << 20;
@@ -570,6 +575,11 @@ impl Message<'_> {
     ) -> Option<Self> {
         let changes = network.roster_changes().get(known_version as usize..version as usize)?;
         Some(Self::Roster { known_version, changes: RosterChanges(changes.to_vec()) })
+    }
+
+    /// Whether `frame` has the tag of a message about advice counters. It is cheaper than decoding.
+    pub fn is_counter_frame(frame: &[u8]) -> bool {
+        matches!(frame.first(), Some(50 | 51 | 70..=73))
     }
 
     /// Encodes the message into a buffer of exactly its length.

@@ -250,6 +250,11 @@ impl Clock {
         self.start.elapsed().as_millis() as u64
     }
 
+    /// Returns the wall clock's reading at the start, plus the monotonic time since.
+    pub(crate) fn get_unix_ms(self) -> u64 {
+        self.start_unix_ms + self.now_ms()
+    }
+
     /// Returns the first tick after `now_ms` of a timer with `interval_ms`, whose phase is the wall clock's
     /// at the start. Periodic messages of all processes then reach a node together, and share a wake-up.
     pub(crate) fn get_next_tick_ms(self, now_ms: u64, interval_ms: u64) -> u64 {

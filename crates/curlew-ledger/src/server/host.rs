@@ -8,7 +8,7 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::Status;
-use curlew_messages::message::SealedCounter;
+use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::upgrade::VersionReport;
 use curlew_messages::{Network, NodeId};
 
@@ -76,13 +76,10 @@ pub trait Host: Archive + 'static {
 
     /// Answers a [`SwapAdviceCounter`](curlew_messages::message::Message::SwapAdviceCounter) of `peer`. A
     /// host that stores no counters drops it.
-    fn swap_advice_counter(
-        &self,
-        _peer: NodeId,
-        _request_id: u64,
-        _counter: Option<SealedCounter>,
-    ) {
-    }
+    fn swap_advice_counter(&self, _peer: NodeId, _swap: CounterSwap) {}
+
+    /// Likewise answers the `writes` of a collector.
+    fn write_advice_counters(&self, _collector: NodeId, _writes: CounterWrites) {}
 
     /// Describes the releases of this node and its peers. A host without links to other releases has none.
     fn get_version_report(&self) -> Option<VersionReport> {

@@ -47,6 +47,8 @@ use crate::witness::WitnessInput;
 const MAX_REQUEST_COUNT: usize = 32;
 /// What a query for the stored votes of one batch costs of a member's quota: the usual size of its reply.
 const STORED_VOTES_BYTES: usize = 4 << 10;
+/// The bytes of quota for one collected counter, which allows a collector 16,384 a second.
+const COUNTER_WRITE_COST: usize = 512;
 
 #[derive(Default)]
 struct PeerState {
@@ -63,6 +65,8 @@ pub struct Server<H> {
     peers: BTreeMap<NodeId, PeerState>,
     /// By identity, so that a member gains nothing by running more processes.
     quotas: BTreeMap<NodeId, EntryQuota>,
+    /// By collector. They are separate, so that no gateway can make an auditor lose its entries.
+    counter_quotas: BTreeMap<NodeId, EntryQuota>,
     maintenance_blocks: MaintenanceBlocks,
     proof_queue: Arc<ProofQueue>,
     audiences: Audiences,
@@ -90,6 +94,7 @@ impl<H: Host> Server<H> {
             confirmed_height: 0,
             peers,
             quotas,
+            counter_quotas: BTreeMap::new(),
             maintenance_blocks,
             proof_queue: Arc::default(),
             announcements,
@@ -118,9 +123,15 @@ impl<H: Host> Server<H> {
             Message::KeyDeposits(deposits) => {
                 self.submit_deposits(now_ms, peer, deposits, frame.len())
             }
-            Message::SwapAdviceCounter { request_id, counter } => {
+            Message::SwapAdviceCounter(swap) => {
                 if self.charge_quota(now_ms, peer, frame.len()) {
-                    self.host.swap_advice_counter(peer, request_id, counter);
+                    self.host.swap_advice_counter(peer, swap);
+                }
+            }
+            Message::CounterWrites(request) if matches!(peer, NodeId::Auditor(_)) => {
+                let cost = request.writes.len() * COUNTER_WRITE_COST;
+                if self.counter_quotas.entry(peer).or_default().charge_entry(peer, now_ms, cost) {
+                    self.host.write_advice_counters(peer, request);
                 }
             }
             Message::StoreVotes(batch, votes) if peer.as_replica().is_some() => {

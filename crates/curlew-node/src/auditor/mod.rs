@@ -1,5 +1,6 @@
 //! The auditor process.
 
+mod advice_counters;
 mod job_thread;
 mod scrub_thread;
 mod store_thread;
@@ -7,14 +8,14 @@ mod store_thread;
 use anyhow::Context;
 use curlew_auditor::{Auditor, log_corruption};
 use curlew_crypto::Secret;
-use curlew_messages::message::Message;
-use curlew_messages::{NodeId, codec};
+use curlew_messages::NodeId;
 use curlew_relay::Router;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
 use prometheus_client::registry::Registry;
 use tracing::info;
 
+use self::advice_counters::AdviceCounters;
 use self::job_thread::JobThread;
 use self::store_thread::StoreThread;
 use crate::advice_counters::start_counter_store;
@@ -28,8 +29,6 @@ use crate::process::{Clock, Identity, configure_event_loop, wait_for_shutdown};
 
 /// The most transport events handled before the auditor sends what is due.
 const MAX_EVENTS_PER_ROUND: usize = 64;
-/// No [`Message::SwapAdviceCounter`] is longer, so other frames are rarely decoded twice.
-const MAX_SWAP_FRAME_BYTES: usize = 64;
 
 /// Runs an auditor.
 pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
@@ -75,7 +74,8 @@ async fn drive_auditor(
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
     let mut router =
         Router::new(identity.network.clone(), identity.node, identity.keystore.clone());
-    let advice_counters = start_counter_store(&config.node.data_directory, endpoint.clone())?;
+    let counter_store = start_counter_store(&config.node.data_directory, endpoint.clone(), None)?;
+    let mut counters = AdviceCounters::new(counter_store);
     let clock = Clock::start();
     loop {
         tokio::select! {
@@ -91,12 +91,8 @@ async fn drive_auditor(
                         }
                         Event::Message(peer, frame)
                             if relay_frame(&endpoint, peer, &frame)
-                                || router.handle_frame(now_ms, peer, &frame) => {}
-                        Event::Message(peer, frame)
-                            if frame.len() <= MAX_SWAP_FRAME_BYTES && let Ok(Message::SwapAdviceCounter { request_id, counter }) = codec::decode(&frame) =>
-                        {
-                            let _ = advice_counters.try_send((peer, request_id, counter));
-                        }
+                                || router.handle_frame(now_ms, peer, &frame)
+                                || counters.handle_frame(now_ms, auditor.network(), peer, &frame) => {}
                         Event::Message(peer, frame) => {
                             hooks.observe_frame(&frame);
                             auditor.handle_frame(now_ms, peer, &frame);
@@ -114,7 +110,7 @@ async fn drive_auditor(
                     auditor.handle_job_output(clock.now_ms(), output);
                 }
             }
-            () = clock.sleep_until(auditor.poll_timeout().min(router.poll_timeout())) => {}
+            () = clock.sleep_until(auditor.poll_timeout().min(router.poll_timeout()).min(counters.poll_timeout())) => {}
         }
         let now_ms = clock.now_ms();
         router.update_roster(now_ms, auditor.network());
@@ -136,7 +132,8 @@ async fn drive_auditor(
         for (recipient, frame) in hooks.filter_frames(auditor.poll_frames()) {
             router.send_frame(now_ms, recipient, frame);
         }
-        endpoint.send_all(router.poll_frames(now_ms));
+        let counter_frames = counters.poll_frames(now_ms, auditor.network());
+        endpoint.send_all(router.poll_frames(now_ms).into_iter().chain(counter_frames));
         monitor.refresh(now_ms, || describe_status(&auditor, &router, now_ms));
     }
 }

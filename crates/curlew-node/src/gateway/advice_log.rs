@@ -29,7 +29,7 @@ use curlew_lsm::Store;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
-use curlew_messages::message::SealedCounter;
+use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::shards::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

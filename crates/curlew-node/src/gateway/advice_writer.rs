@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use curlew_gateway::{AdviceCommand, AdviceResult, Presentation};
 use curlew_ledger_client::{CounterGroup, LedgerClient};
-use futures::{StreamExt, TryStreamExt, stream};
+use curlew_messages::FirmId;
+use curlew_rules::MemberId;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -22,8 +24,7 @@ use super::driver::{Driver, DriverHandle};
 use super::storage::Storage;
 use crate::process::Clock;
 
-/// An acceptance waits for the next counter. It divides the interval of the periodic read barrier, whose
-/// messages thus travel with a counter. See journal/idle-cost.md.
+/// An acceptance waits for the next counter. See journal/idle-cost.md.
 const COUNTER_INTERVAL_MS: u64 = 100;
 /// More than are sent within the timeout of one.
 const MAX_PENDING_COUNTER_COUNT: usize = 64;
@@ -44,6 +45,7 @@ struct SentCount {
 /// Compares the log with the ledger once the index is complete, and then applies `commands`. It holds
 /// `batch_lock` while the log has marks that it may have to revoke.
 pub(super) async fn run_advice_log(
+    member: MemberId,
     storage: Storage,
     commands: Commands,
     ledger: Arc<LedgerClient>,
@@ -84,7 +86,7 @@ pub(super) async fn run_advice_log(
             mark_verified().await;
             Ok(())
         };
-        tokio::try_join!(send_counters(&log, &ledger, count_sender), mark_after_first_count)
+        tokio::try_join!(send_counters(member, &log, &ledger, &driver, count_sender), mark_after_first_count)
     };
     tokio::select! {
         result = verify_and_send => result.map(drop),
@@ -92,30 +94,43 @@ pub(super) async fn run_advice_log(
     }
 }
 
-/// Publishes each count to `sent_count` once a quorum has stored it, or it has timed out.
+/// Publishes each count to `sent_count` once a quorum has stored it, or its direct round has timed out.
 async fn send_counters(
+    member: MemberId,
     log: &Arc<AdviceLog>,
     ledger: &LedgerClient,
+    driver: &DriverHandle,
     sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
     let (clock, mut last_count) = (Clock::start(), 0);
     let ticks = stream::unfold(0, move |due_ms| async move {
         clock.sleep_until(due_ms).await;
-        Some(((), clock.get_next_tick_ms(clock.now_ms(), COUNTER_INTERVAL_MS)))
+        // The query starts before the counter exists, so a receipt for that has a height of the query.
+        let query_id = driver.call(|it| Ok(it.start_passive_query())).boxed().await.flatten();
+        Some((query_id, clock.get_next_tick_ms(clock.now_ms(), COUNTER_INTERVAL_MS)))
     });
-    let swaps = ticks.map(|()| {
+    let swaps = ticks.boxed().map(|query_id| {
         let count = log.get_write_count();
-        let previous_count = std::mem::replace(&mut last_count, count);
+        let (previous_count, counter) = (std::mem::replace(&mut last_count, count), log.seal_counter(count));
+        let round = ledger.route_advice_counter(clock.get_unix_ms(), member, counter);
         async move {
-            let (group, counters) =
-                ledger.swap_advice_counter(log.seal_counter(count)).await.unzip();
-            log.check_counters(&counters.unwrap_or_default(), previous_count)
-                .map(|()| (count, group))
+            let Some(round) = round else {
+                let (group, counters) = ledger.swap_advice_counter(counter).await.unzip();
+                let result = log.check_counters(&counters.unwrap_or_default(), previous_count);
+                return result.map(|()| Some((count, group)));
+            };
+            // After a failure the next rounds are direct, and decide for this count too.
+            let Some(heights) = ledger.collect_advice_counter(round).await else { return Ok(None) };
+            if let Some(query_id) = query_id {
+                report_heights(driver, query_id, heights).await;
+            }
+            Ok(Some((count, Some(CounterGroup::LedgerNodes))))
         }
     });
     let (mut counts, mut is_acknowledged) =
         (pin!(swaps.buffered(MAX_PENDING_COUNTER_COUNT)), false);
-    while let Some((count, group)) = counts.try_next().await? {
+    while let Some(result) = counts.try_next().await? {
+        let Some((count, group)) = result else { continue };
         if group == Some(CounterGroup::LedgerNodes) && !is_acknowledged {
             let writer = log.clone();
             spawn_blocking(move || writer.record_acknowledgement()).await??;
@@ -124,6 +139,15 @@ async fn send_counters(
         sent_count.send_replace(SentCount { count, is_stored: group.is_some() });
     }
     Ok(())
+}
+
+async fn report_heights(driver: &DriverHandle, query_id: u64, heights: Vec<(FirmId, u64)>) {
+    let handle_heights = move |Driver { gateway, .. }: &mut Driver| {
+        let barrier = gateway.read_barrier_mut();
+        heights.into_iter().for_each(|(firm, height)| barrier.handle_reply(firm, query_id, height));
+        Ok(())
+    };
+    driver.send_call(Box::new(handle_heights)).await;
 }
 
 /// Applies `commands` to `log` in order, with one sync for all that are waiting.

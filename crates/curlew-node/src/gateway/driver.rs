@@ -51,6 +51,8 @@ pub(super) struct Driver {
     advice_commands: mpsc::UnboundedSender<AdviceCommand>,
     /// Whether the advice log has recorded any loss that `restore-advices` must repair.
     pub(super) is_advice_log_verified: bool,
+    /// When the read barrier gets a periodic query, unless a passive one starts first.
+    query_due_ms: u64,
     roster: RosterUpdater,
     calls: mpsc::Receiver<Call>,
     readiness: watch::Sender<Readiness>,
@@ -134,6 +136,7 @@ impl Driver {
             replica_endpoint,
             advice_commands,
             is_advice_log_verified: false,
+            query_due_ms: 0,
             calls,
             readiness: watch::Sender::new(Err("the gateway is starting")),
             has_complete_index: watch::Sender::new(false),
@@ -163,13 +166,13 @@ impl Driver {
         mut events: Events<NodeId>,
         mut monitor: Monitor,
     ) -> anyhow::Result<()> {
-        let (mut cleanup_due_ms, mut query_due_ms) = (0, 0);
+        let mut cleanup_due_ms = 0;
         // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
         // than necessary is kept.
         let (mut timer, mut timer_due_ms) = (pin!(self.clock.sleep_until(0)), 0);
         loop {
             let due_ms =
-                self.gateway.poll_timeout().min(self.router.poll_timeout()).min(query_due_ms);
+                self.gateway.poll_timeout().min(self.router.poll_timeout()).min(self.query_due_ms);
             if due_ms < timer_due_ms {
                 timer.set(self.clock.sleep_until(due_ms));
                 timer_due_ms = due_ms;
@@ -187,8 +190,8 @@ impl Driver {
                 () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
-            if now_ms >= query_due_ms {
-                query_due_ms = self.clock.get_next_tick_ms(now_ms, QUERY_INTERVAL_MS);
+            if now_ms >= self.query_due_ms {
+                self.query_due_ms = self.clock.get_next_tick_ms(now_ms, QUERY_INTERVAL_MS);
                 self.gateway.read_barrier_mut().request_query();
             }
             self.gateway.handle_timeout(now_ms)?;
@@ -200,6 +203,13 @@ impl Driver {
                 self.clients.waiters.remove_abandoned();
             }
         }
+    }
+
+    /// Starts a periodic query whose replies come with those to an advice counter, unless one is running.
+    pub(super) fn start_passive_query(&mut self) -> Option<u64> {
+        let query_id = self.gateway.read_barrier_mut().start_passive_query()?;
+        self.query_due_ms = self.clock.now_ms() + QUERY_INTERVAL_MS;
+        Some(query_id)
     }
 
     fn handle_event(&mut self, event: Event<NodeId>) -> Result<(), GatewayError> {

@@ -156,6 +156,7 @@ async fn serve_gateway(
     // On this thread, which is no worker, each reply to a counter would cost a wake-up.
     let mut advice_writer = JoinSet::new();
     advice_writer.spawn(advice_writer::run_advice_log(
+        member,
         storage.clone(),
         advice_commands,
         driver.ledger.clone(),

@@ -1,12 +1,12 @@
 //! Runs the [`Server`] on tokio, over consensus and the transport.
 
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
 
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_consensus::{Dispute, Handle};
+use curlew_counters::StoreRequest;
 use curlew_ledger::server::{Archive, EntrySource, Host, Server};
 use curlew_ledger::witness::WitnessInput;
 use curlew_messages::announcement::AnnouncementFrames;
@@ -14,7 +14,7 @@ use curlew_messages::block::SignedResult;
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
-use curlew_messages::message::SealedCounter;
+use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::upgrade::{DisputedResult, VersionReport};
 use curlew_messages::{Network, NodeId, ProtocolVersion};
 use curlew_transport::{Endpoint, Event, Events};
@@ -23,12 +23,12 @@ use tokio::sync::{mpsc, watch};
 
 use super::policies::PolicyFiles;
 use super::time_gate::TimeGate;
-use crate::advice_counters::SwapRequest;
+use crate::advice_counters::CounterStore;
 use crate::links::relay_frame;
 use crate::process::Clock;
 
 pub(super) struct ProcessHost {
-    pub(super) advice_counters: SyncSender<SwapRequest>,
+    pub(super) advice_counters: CounterStore,
     pub(super) consensus: Handle,
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) policies: PolicyFiles,
@@ -144,8 +144,13 @@ impl Host for ProcessHost {
         Some(VersionReport { latest_version: ProtocolVersion::LATEST.into(), peers, dispute })
     }
 
-    fn swap_advice_counter(&self, peer: NodeId, request_id: u64, counter: Option<SealedCounter>) {
-        let _ = self.advice_counters.try_send((peer, request_id, counter));
+    fn swap_advice_counter(&self, peer: NodeId, swap: CounterSwap) {
+        let _ = self.advice_counters.try_send((peer, StoreRequest::Swap(swap)));
+    }
+
+    fn write_advice_counters(&self, collector: NodeId, writes: CounterWrites) {
+        let request = StoreRequest::Writes(writes, self.get_stored_height());
+        let _ = self.advice_counters.try_send((collector, request));
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

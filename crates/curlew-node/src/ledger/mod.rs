@@ -21,6 +21,7 @@ use bytes::Bytes;
 use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconShare;
 use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, SigningRule, StateMachine};
+use curlew_counters::KeyIssuer;
 use curlew_crypto::Digest;
 use curlew_ledger::server::Server;
 use curlew_ledger::witness::LedgerView;
@@ -129,8 +130,10 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             consensus.clone(),
             Arc::clone(&time_gate),
         ));
+        let issuer = KeyIssuer::new(&*keystore, identity.network.id(), firm);
+        let counter_keys = Some((issuer, network.clone()));
         let host = ProcessHost {
-            advice_counters: start_counter_store(&config.node.data_directory, endpoint.clone())?,
+            advice_counters: start_counter_store(&config.node.data_directory, endpoint.clone(), counter_keys)?,
             consensus,
             endpoint,
             policies: policies.clone(),

@@ -268,3 +268,21 @@ fn advice_with_an_unassigned_position_affects_only_itself() {
     let rows: Vec<Value> = serde_json::from_str(&rows).unwrap();
     assert_eq!(select_columns(&rows, &["valid"]), [[false], [true]]);
 }
+
+#[test]
+fn paused_collectors_of_the_counters_stop_no_advice() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 3);
+    verify_with_key(&cluster, &advices[0], "a").expect_success();
+    let signal_auditors = |signal| {
+        for auditor in list_nodes(&cluster, Role::Auditor) {
+            auditor.pid_file().send_signal(signal).unwrap();
+        }
+    };
+    signal_auditors(Signal::STOP);
+    let execution = verify_with_key(&cluster, &advices[1], "b");
+    signal_auditors(Signal::CONT);
+    execution.expect_success();
+    verify_with_key(&cluster, &advices[2], "c").expect_success();
+    verify_with_key(&cluster, &advices[1], "d").expect_error(&["presented before"]);
+}

@@ -4,7 +4,7 @@
 use curlew_crypto::{Keystore, Secret};
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
-use curlew_messages::message::SealedCounter;
+use curlew_messages::advice_counter::SealedCounter;
 
 fn compute_mac(key: &dyn Keystore, nonce: Tag, salt: Tag, count: u64) -> Tag {
     let input = codec::encode(&(nonce, salt, count));
