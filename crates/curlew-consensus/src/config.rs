@@ -49,7 +49,7 @@ pub struct Config {
     pub has_history: bool,
     /// Where this node accepts connections from other ledger nodes.
     pub listen_address: SocketAddr,
-    /// What this node adds to each direction of the connections that it dials, to simulate distance.
+    /// How long this node holds back each message that it receives, to simulate distance.
     pub added_delay: Duration,
     /// A directory for this node's ledger data alone. It is created if absent.
     pub data_directory: PathBuf,

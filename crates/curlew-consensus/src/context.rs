@@ -84,8 +84,6 @@ pub type NetworkContext = MonotonicContext<Dialer>;
 
 #[derive(Clone)]
 pub struct Dialer {
-    /// [`Config::added_delay`](crate::Config::added_delay).
-    pub added_delay: Duration,
     pub backoff: DialBackoff,
     pub aliases: HostAliases,
 }
@@ -227,19 +225,13 @@ impl Network for NetworkContext {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let (Dialer { added_delay, backoff, .. }, start) = (&self.extension, Instant::now());
+        let (Dialer { backoff, .. }, start) = (&self.extension, Instant::now());
         if !backoff.is_due(socket, start) {
             return Err(Error::ConnectionFailed);
         }
-        let address = match added_delay.is_zero() {
-            true => socket,
-            false => (curlew_transport::start_delay_proxy(socket, *added_delay).await)
-                .map_err(|_| Error::ConnectionFailed)?,
-        };
-        let dial = tokio::time::timeout(CONNECT_TIMEOUT, self.inner.dial(address));
+        let dial = tokio::time::timeout(CONNECT_TIMEOUT, self.inner.dial(socket));
         let (sink, stream) = dial.await.or(Err(Error::Timeout))??;
-        let round_trip = start.elapsed() + 2 * *added_delay;
-        backoff.record_connection(socket, Instant::now(), round_trip, sys_rng().next_u32());
+        backoff.record_connection(socket, Instant::now(), start.elapsed(), sys_rng().next_u32());
         Ok((WithTimeout(sink), WithTimeout(stream)))
     }
 }

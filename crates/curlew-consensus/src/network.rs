@@ -2,6 +2,7 @@
 
 mod budget;
 mod channel;
+mod delay;
 mod dialing;
 mod hosts;
 mod inactivity;
@@ -176,11 +177,13 @@ pub fn start_network(
     ]
     .map(Budgets::new);
     let inner = create_upgrader(private_key.clone());
-    let network_config =
-        configure_network(config, ChargingUpgrader { inner, budgets: inbound_budgets });
+    let network_config = configure_network(
+        config,
+        ChargingUpgrader { inner, budgets: inbound_budgets, added_delay: config.added_delay },
+    );
     let mux_context = context.child("mux");
     let (backoff, aliases) = (DialBackoff::default(), HostAliases::default());
-    let extension = Dialer { added_delay: config.added_delay, backoff, aliases: aliases.clone() };
+    let extension = Dialer { backoff, aliases: aliases.clone() };
     let context = NetworkContext { inner: context, clock: PacedClock::new(), extension };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 

@@ -80,7 +80,11 @@ impl Collector {
         for (_, round) in self.rounds.extract_if(.., |_, round| now_ms >= round.due_ms) {
             for (index, (process, request_id)) in round.requests.into_iter().enumerate() {
                 let receipts = round.results.iter().filter_map(|(&firm, results)| {
-                    Some(CounterReceipt { firm, height: results.height, mac: (*results.macs.get(index)?)? })
+                    Some(CounterReceipt {
+                        firm,
+                        height: results.height,
+                        mac: (*results.macs.get(index)?)?,
+                    })
                 });
                 let reply = CounterReceipts { request_id, receipts: receipts.collect() };
                 outbox.send(process, &Message::CounterReceipts(reply));
@@ -93,13 +97,18 @@ impl Collector {
         for firm in network.firms() {
             let create_write = |(process, request): &(NodeId, CollectionRequest)| {
                 let mac = request.macs.iter().find(|it| it.0 == firm).map(|it| it.1);
-                CounterWrite { process: *process, counter: request.counter, mac: mac.unwrap_or_default() }
+                CounterWrite {
+                    process: *process,
+                    counter: request.counter,
+                    mac: mac.unwrap_or_default(),
+                }
             };
             let writes = self.requests.iter().map(create_write).collect();
             let message = Message::CounterWrites(CounterWrites { round: self.round_count, writes });
             outbox.send(NodeId::Ledger(firm), &message);
         }
-        let requests = self.requests.drain(..).map(|(process, it)| (process, it.request_id)).collect();
+        let requests =
+            self.requests.drain(..).map(|(process, it)| (process, it.request_id)).collect();
         let round = Round { requests, results: BTreeMap::new(), due_ms: now_ms + MAX_TIMEOUT_MS };
         self.rounds.insert(self.round_count, round);
     }

@@ -13,7 +13,10 @@ pub struct KeyIssuer(Secret);
 impl KeyIssuer {
     /// Creates the issuer of the ledger node of `firm`.
     pub fn new(keystore: &dyn Keystore, network_id: Digest, firm: FirmId) -> Self {
-        Self(keystore.derive_secret("ledger/advice-counter-keys", &codec::encode(&(network_id, firm))))
+        Self(
+            keystore
+                .derive_secret("ledger/advice-counter-keys", &codec::encode(&(network_id, firm))),
+        )
     }
 
     /// Returns the key of `process`. It changes with `member_key`, whose former holder loses access.

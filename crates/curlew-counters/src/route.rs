@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use curlew_messages::advice_counter::{CollectionRequest, CounterKey, CounterReceipt, SealedCounter};
+use curlew_messages::advice_counter::{
+    CollectionRequest, CounterKey, CounterReceipt, SealedCounter,
+};
 use curlew_messages::{AuditorId, FirmId, Network, NodeId};
 use curlew_rules::MemberId;
 
@@ -71,7 +73,8 @@ impl Route {
         }
         let mut candidates = list_collectors(network, member, period);
         let collector = candidates.find(|&it| is_connected(NodeId::Auditor(it)))?;
-        let compute_mac = |firm| Some((firm, compute_write_mac(self.keys.get(&firm)?, &previous, &counter)));
+        let compute_mac =
+            |firm| Some((firm, compute_write_mac(self.keys.get(&firm)?, &previous, &counter)));
         let macs = network.firms().filter_map(compute_mac).collect();
         let request = CollectionRequest { request_id, counter, macs };
         Some(CollectedRound { collector, request, timeout_ms, period })
@@ -92,16 +95,23 @@ impl Route {
         receipts: &[CounterReceipt],
     ) -> Option<Vec<(FirmId, u64)>> {
         let is_valid = |receipt: &&CounterReceipt| {
-            let compute_mac = |key| compute_receipt_mac(key, &round.request.counter, receipt.height);
+            let compute_mac =
+                |key| compute_receipt_mac(key, &round.request.counter, receipt.height);
             network.is_current(NodeId::Ledger(receipt.firm))
-                && self.keys.get(&receipt.firm).is_some_and(|key| is_same_mac(compute_mac(key), receipt.mac))
+                && self
+                    .keys
+                    .get(&receipt.firm)
+                    .is_some_and(|key| is_same_mac(compute_mac(key), receipt.mac))
         };
-        let heights = BTreeMap::from_iter(receipts.iter().filter(is_valid).map(|it| (it.firm, it.height)));
+        let heights =
+            BTreeMap::from_iter(receipts.iter().filter(is_valid).map(|it| (it.firm, it.height)));
         if heights.len() >= network.firm_quorum() {
             if round.period > self.first_collected_period {
                 self.failed_period_count = 0;
             }
-            return Some(heights.into_iter().filter_map(|(firm, height)| Some((firm, height?))).collect());
+            return Some(
+                heights.into_iter().filter_map(|(firm, height)| Some((firm, height?))).collect(),
+            );
         }
         if round.period >= self.first_collected_period {
             let skipped_count = self.failed_period_count.min(MAX_SKIPPED_PERIOD_COUNT);
@@ -113,7 +123,11 @@ impl Route {
 }
 
 /// Returns all auditors, in the order in which they are the collector of `member` in `period`.
-fn list_collectors(network: &Network, member: MemberId, period: u64) -> impl Iterator<Item = AuditorId> {
+fn list_collectors(
+    network: &Network,
+    member: MemberId,
+    period: u64,
+) -> impl Iterator<Item = AuditorId> {
     let mut auditors = Vec::from_iter(network.auditors());
     // A large prime, so that consecutive periods do not stay in one firm.
     let index = (period + (usize::from(member.0) / MEMBER_GROUP_SIZE) as u64) * 1_000_003;

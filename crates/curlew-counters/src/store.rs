@@ -94,7 +94,11 @@ impl Slots<'_> {
         SealedCounter(bytes.copied().unwrap_or([0; _]))
     }
 
-    fn write_counter(&mut self, offset: usize, SealedCounter(value): &SealedCounter) -> io::Result<()> {
+    fn write_counter(
+        &mut self,
+        offset: usize,
+        SealedCounter(value): &SealedCounter,
+    ) -> io::Result<()> {
         self.bytes.resize(self.bytes.len().max(offset + value.len()), 0);
         self.bytes[offset..][..value.len()].copy_from_slice(value);
         self.has_written = true;
@@ -138,7 +142,8 @@ mod tests {
             let open_file = || CounterFile::open(&disk, Path::new("/advice-counters")).unwrap();
             let create_requests = |byte: u8| {
                 (0..).map(ReplicaId).take(MAX_REPLICA_COUNT).map(move |replica| {
-                    let swap = CounterSwap { request_id: 0, counter: Some(SealedCounter([byte; _])) };
+                    let swap =
+                        CounterSwap { request_id: 0, counter: Some(SealedCounter([byte; _])) };
                     (NodeId::from_replica(MemberId(1), replica), StoreRequest::Swap(swap))
                 })
             };
@@ -162,7 +167,11 @@ mod tests {
         let (key, counter) = (CounterKey([1; _]), SealedCounter([2; _]));
         let mac = compute_write_mac(&key, &SealedCounter([0; _]), &counter);
         let writes = vec![
-            CounterWrite { process: NodeId::Gateway(MemberId(0)), counter, mac: CounterMac::default() },
+            CounterWrite {
+                process: NodeId::Gateway(MemberId(0)),
+                counter,
+                mac: CounterMac::default(),
+            },
             CounterWrite { process: NodeId::Replica(MemberId(0), ReplicaId(0)), counter, mac },
             CounterWrite { process: NodeId::Replica(MemberId(0), ReplicaId(16)), counter, mac },
         ];

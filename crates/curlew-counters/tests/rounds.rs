@@ -92,7 +92,9 @@ impl Simulation {
     fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / 5 {
             self.now_ms += 5;
-            while let Some(entry) = self.in_transit.first_entry().filter(|it| it.key().0 <= self.now_ms) {
+            while let Some(entry) =
+                self.in_transit.first_entry().filter(|it| it.key().0 <= self.now_ms)
+            {
                 let (sender, recipient, frame) = entry.remove();
                 self.deliver_message(sender, recipient, codec::decode(&frame).unwrap());
             }
@@ -112,7 +114,8 @@ impl Simulation {
 
     fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: Bytes, delay_ms: u64) {
         self.message_count += 1;
-        self.in_transit.insert((self.now_ms + delay_ms, self.message_count), (sender, recipient, frame));
+        self.in_transit
+            .insert((self.now_ms + delay_ms, self.message_count), (sender, recipient, frame));
     }
 
     fn send_as_collector(&mut self, collector: NodeId, recipient: NodeId, frame: Bytes) {
@@ -128,12 +131,24 @@ impl Simulation {
         let (earlier_recipient, earlier) = (*recent.choose(&mut self.random).unwrap()).clone();
         let mut message = codec::decode(&frame).unwrap();
         match (&mut message, codec::decode(&earlier).unwrap(), self.random.random_range(0..40)) {
-            (Message::CounterWrites(it), _, 0) => it.writes[0].counter = seal_count(PROCESSES[0], 1),
-            (Message::CounterWrites(it), _, 1) => it.writes.iter_mut().for_each(|it| it.process = PROCESSES[1]),
-            (Message::CounterReceipts(it), _, 0) => it.receipts.iter_mut().for_each(|it| it.height = Some(0)),
-            (Message::CounterReceipts(it), _, 1) => it.receipts = it.receipts.iter().take(1).cycle().take(12).copied().collect(),
+            (Message::CounterWrites(it), _, 0) => {
+                it.writes[0].counter = seal_count(PROCESSES[0], 1)
+            }
+            (Message::CounterWrites(it), _, 1) => {
+                it.writes.iter_mut().for_each(|it| it.process = PROCESSES[1])
+            }
+            (Message::CounterReceipts(it), _, 0) => {
+                it.receipts.iter_mut().for_each(|it| it.height = Some(0))
+            }
+            (Message::CounterReceipts(it), _, 1) => {
+                it.receipts = it.receipts.iter().take(1).cycle().take(12).copied().collect()
+            }
             // They are of another round, or of another process.
-            (Message::CounterReceipts(it), Message::CounterReceipts(other), _) if it.receipts.len() < self.network.firm_quorum() => it.receipts = other.receipts,
+            (Message::CounterReceipts(it), Message::CounterReceipts(other), _)
+                if it.receipts.len() < self.network.firm_quorum() =>
+            {
+                it.receipts = other.receipts
+            }
             _ => {}
         }
         // It starves the ledger nodes of whole rounds, so that only false receipts could complete those.
@@ -151,12 +166,15 @@ impl Simulation {
 
     fn start_round(&mut self, process: NodeId) {
         let (now_ms, gateway) = (self.now_ms, self.gateways.get_mut(&process).unwrap());
-        let is_expired = |&start_ms: &u64, it: &mut CollectedRound| now_ms >= start_ms + it.timeout_ms;
+        let is_expired =
+            |&start_ms: &u64, it: &mut CollectedRound| now_ms >= start_ms + it.timeout_ms;
         for (_, round) in gateway.collected_rounds.extract_if(.., is_expired) {
             assert!(gateway.route.finish_collected_round(&self.network, &round, &[]).is_none());
         }
         let (member, counter) = (process.as_replica().unwrap().0, seal_count(process, now_ms));
-        if let Some(round) = gateway.route.start_round(now_ms, &self.network, member, now_ms, counter, |_| true) {
+        if let Some(round) =
+            gateway.route.start_round(now_ms, &self.network, member, now_ms, counter, |_| true)
+        {
             gateway.collected_rounds.insert(now_ms, round.clone());
             let frame = Message::CollectCounter(round.request).to_frame();
             return self.send_frame(process, NodeId::Auditor(round.collector), frame, 10);
@@ -164,7 +182,12 @@ impl Simulation {
         gateway.direct_rounds.insert(now_ms, 0);
         let swap = CounterSwap { request_id: now_ms, counter: Some(counter) };
         for firm in self.network.firms() {
-            self.send_frame(process, NodeId::Ledger(firm), Message::SwapAdviceCounter(swap).to_frame(), 10);
+            self.send_frame(
+                process,
+                NodeId::Ledger(firm),
+                Message::SwapAdviceCounter(swap).to_frame(),
+                10,
+            );
         }
     }
 
@@ -187,15 +210,27 @@ impl Simulation {
                 let before = PROCESSES.map(|process| self.read_count(firm, process));
                 let reply = self.apply_request(firm, sender, request);
                 for (process, before) in PROCESSES.into_iter().zip(before) {
-                    assert!(self.read_count(firm, process) >= before, "a slot of {firm:?} went back");
+                    assert!(
+                        self.read_count(firm, process) >= before,
+                        "a slot of {firm:?} went back"
+                    );
                 }
                 self.send_frame(recipient, sender, reply.to_frame(), 10);
             }
             (_, NodeId::Auditor(auditor), Message::CollectCounter(request)) => {
                 self.collectors.entry(auditor).or_default().handle_request(now_ms, sender, request);
             }
-            (NodeId::Ledger(firm), NodeId::Auditor(auditor), Message::CounterWriteResults(results)) => {
-                self.collectors.entry(auditor).or_default().handle_results(now_ms, &self.network, firm, results);
+            (
+                NodeId::Ledger(firm),
+                NodeId::Auditor(auditor),
+                Message::CounterWriteResults(results),
+            ) => {
+                self.collectors.entry(auditor).or_default().handle_results(
+                    now_ms,
+                    &self.network,
+                    firm,
+                    results,
+                );
             }
             (NodeId::Ledger(firm), _, Message::AdviceCounter { request_id, key, .. }) => {
                 let gateway = self.gateways.get_mut(&recipient).unwrap();
@@ -208,15 +243,21 @@ impl Simulation {
                 }
             }
             (_, _, Message::CounterReceipts(reply)) => {
-                let (count, gateway) = (reply.request_id, self.gateways.get_mut(&recipient).unwrap());
+                let (count, gateway) =
+                    (reply.request_id, self.gateways.get_mut(&recipient).unwrap());
                 let Some(round) = gateway.collected_rounds.remove(&count) else { return };
-                let heights = gateway.route.finish_collected_round(&self.network, &round, &reply.receipts);
+                let heights =
+                    gateway.route.finish_collected_round(&self.network, &round, &reply.receipts);
                 let Some(heights) = heights else { return };
                 gateway.stored_count = gateway.stored_count.max(count);
                 self.collected_count += 1;
                 assert!(heights.iter().all(|&(_, height)| height >= count), "a height is stale");
-                let holders = self.network.firms().filter(|&it| self.read_count(it, recipient) >= count);
-                assert!(holders.count() >= self.network.firm_quorum(), "no quorum has count {count}");
+                let holders =
+                    self.network.firms().filter(|&it| self.read_count(it, recipient) >= count);
+                assert!(
+                    holders.count() >= self.network.firm_quorum(),
+                    "no quorum has count {count}"
+                );
             }
             _ => unreachable!(),
         }
@@ -225,11 +266,15 @@ impl Simulation {
     /// Returns the count in a slot, after checking that it is of `process`.
     fn read_count(&self, firm: FirmId, process: NodeId) -> u64 {
         let request = StoreRequest::Swap(CounterSwap { request_id: 0, counter: None });
-        let Message::AdviceCounter { previous, .. } = self.apply_request(firm, process, request) else {
+        let Message::AdviceCounter { previous, .. } = self.apply_request(firm, process, request)
+        else {
             unreachable!()
         };
         let count = u64::from_le_bytes(*previous.0.first_chunk().unwrap());
-        assert!(count == 0 || previous == seal_count(process, count), "a slot has another's counter");
+        assert!(
+            count == 0 || previous == seal_count(process, count),
+            "a slot has another's counter"
+        );
         count
     }
 
@@ -290,7 +335,9 @@ fn collector_cannot_overwrite_the_evidence_of_a_resumed_snapshot() {
     // The round fails, so the next is direct and gets the higher count as `previous`.
     simulation.run_for(100);
     assert_eq!(simulation.collected_count, collected_count);
-    assert!(simulation.network.firms().all(|firm| simulation.read_count(firm, PROCESSES[0]) == 2000));
+    assert!(
+        simulation.network.firms().all(|firm| simulation.read_count(firm, PROCESSES[0]) == 2000)
+    );
 }
 
 #[test]
@@ -299,7 +346,9 @@ fn rotation_of_the_member_key_ends_the_earlier_counter_keys() {
     simulation.run_for(1095);
     simulation.member_key = PublicKey([1; 32]);
     simulation.run_for(100);
-    assert!(simulation.network.firms().all(|firm| simulation.read_count(firm, PROCESSES[0]) == 1000));
+    assert!(
+        simulation.network.firms().all(|firm| simulation.read_count(firm, PROCESSES[0]) == 1000)
+    );
     simulation.run_for(100);
     assert_eq!(simulation.get_lag_ms(), 95);
 }

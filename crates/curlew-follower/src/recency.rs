@@ -121,7 +121,8 @@ impl ReadBarrier {
             (self.started_id, self.request_due_ms, self.is_passive) = (self.requested_id, 0, false);
             self.reported_heights.clear();
         }
-        if !self.is_passive && !self.is_completed(self.started_id) && now_ms >= self.request_due_ms {
+        if !self.is_passive && !self.is_completed(self.started_id) && now_ms >= self.request_due_ms
+        {
             self.request_due_ms = now_ms + REQUEST_INTERVAL_MS;
             let request_id = self.started_id;
             #[allow(clippy::match_single_binding)]
@@ -164,8 +165,11 @@ mod tests {
     fn passive_query_sends_nothing_and_yields_to_a_requested_one() {
         let genesis = serde_json::from_str(include_str!("../../../fixtures/0.1.0/genesis.json"));
         let network = std::sync::Arc::new(Network::new(genesis.unwrap()).unwrap());
-        let (mut barrier, follower) = (ReadBarrier::default(), &mut Follower::new(network.clone(), 0, 8));
-        let reply_to = |barrier: &mut ReadBarrier, id| network.firms().for_each(|it| barrier.handle_reply(it, id, 7));
+        let (mut barrier, follower) =
+            (ReadBarrier::default(), &mut Follower::new(network.clone(), 0, 8));
+        let reply_to = |barrier: &mut ReadBarrier, id| {
+            network.firms().for_each(|it| barrier.handle_reply(it, id, 7))
+        };
         let first_id = barrier.start_passive_query().unwrap();
         assert_eq!(advance_barrier(&mut barrier, follower), (false, 0));
         reply_to(&mut barrier, first_id);

@@ -39,13 +39,25 @@ impl LedgerClient {
     ) -> Option<CollectedRound> {
         let (network, request_id) = (self.get_network(), self.allocate_request_id());
         let is_connected = |node| self.endpoint.is_connected(node);
-        self.counter_route.lock().start_round(unix_ms, &network, member, request_id, counter, is_connected)
+        self.counter_route.lock().start_round(
+            unix_ms,
+            &network,
+            member,
+            request_id,
+            counter,
+            is_connected,
+        )
     }
 
     /// Stores a counter at a quorum of ledger nodes through a collector, and returns their stored heights.
-    pub async fn collect_advice_counter(&self, round: CollectedRound) -> Option<Vec<(FirmId, u64)>> {
-        let (requests, timeout) =
-            ([Message::CollectCounter(round.request.clone())], Duration::from_millis(round.timeout_ms));
+    pub async fn collect_advice_counter(
+        &self,
+        round: CollectedRound,
+    ) -> Option<Vec<(FirmId, u64)>> {
+        let (requests, timeout) = (
+            [Message::CollectCounter(round.request.clone())],
+            Duration::from_millis(round.timeout_ms),
+        );
         let nodes = [(0, NodeId::Auditor(round.collector))].into();
         let replies = self.create_query(&requests, timeout, nodes).receive_replies().await;
         let receipts = match replies.as_ref().map(|(_, frames)| codec::decode(&frames[0])) {

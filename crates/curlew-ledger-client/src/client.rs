@@ -95,13 +95,23 @@ impl LedgerClient {
         selection: NodeSelection,
     ) -> Self {
         let (first_node_indices, next_request_id, waiters, counter_route) = Default::default();
-        Self { endpoint, network, selection, first_node_indices, next_request_id, waiters, counter_route }
+        Self {
+            endpoint,
+            network,
+            selection,
+            first_node_indices,
+            next_request_id,
+            waiters,
+            counter_route,
+        }
     }
 
     /// Passes `frame`, which decodes to `message`, to the queries that await it from `sender`.
     pub fn handle_message(&self, sender: NodeId, message: &Message<'_>, frame: &Bytes) {
         // A reply that no query awaits any more has a key too.
-        if let (NodeId::Ledger(firm), &Message::AdviceCounter { key: Some(key), .. }) = (sender, message) {
+        if let (NodeId::Ledger(firm), &Message::AdviceCounter { key: Some(key), .. }) =
+            (sender, message)
+        {
             self.counter_route.lock().handle_key(firm, key);
         }
         let Some(key) = ReplyKey::from_message(message) else { return };

@@ -9,7 +9,10 @@ use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use crate::advice_counter::{CollectionRequest, CounterKey, CounterReceipts, CounterSwap, CounterWriteResults, CounterWrites, SealedCounter};
+use crate::advice_counter::{
+    CollectionRequest, CounterKey, CounterReceipts, CounterSwap, CounterWriteResults,
+    CounterWrites, SealedCounter,
+};
 use crate::announcement::Announcement;
 use crate::answer_key::{KeyDeposit, KeyRelease};
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};

@@ -43,7 +43,9 @@ pub(crate) fn start_counter_store(
             }
             let waiting = requests.try_iter().take(MAX_QUEUED_REQUEST_COUNT);
             match file.apply_requests([first].into_iter().chain(waiting), &get_key) {
-                Ok(replies) => endpoint.send_all(replies.iter().map(|(peer, it)| (*peer, it.to_frame()))),
+                Ok(replies) => {
+                    endpoint.send_all(replies.iter().map(|(peer, it)| (*peer, it.to_frame())))
+                }
                 Err(error) => warn!(?path, %error, "cannot store an advice counter"),
             }
         }

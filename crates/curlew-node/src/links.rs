@@ -1,7 +1,6 @@
 //! Which nodes connect to which, and how large their frames may be.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::Context;
 use curlew_ledger_client::describe_ledger_peer;
@@ -91,7 +90,10 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         // A new ledger node connects to the others until it has read its admission.
         (Ledger(own), Ledger(other)) if own == other => return None,
         (Ledger(_), _) => (None, MAX_ENTRY_BYTES + 16),
-        (_, Ledger(firm)) => return describe_ledger_peer(network, firm),
+        (_, Ledger(firm)) => {
+            let added_delay = get_link_delay(network, own, peer);
+            return Some(Peer { added_delay, ..describe_ledger_peer(network, firm)? });
+        }
         (Auditor(own), Auditor(other)) if own != other => {
             (get_auditor_address(other).filter(|_| other < own), MAX_CONTROL_FRAME_BYTES)
         }
@@ -99,9 +101,9 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         (Gateway(_), Auditor(other)) => (get_auditor_address(other), MAX_CONTROL_FRAME_BYTES),
         _ => return None,
     };
-    // The side that accepts delays both directions, which includes the links of operators' commands.
-    let added_delay =
-        if dial_address.is_none() { get_link_delay(network, own, peer) } else { Duration::ZERO };
+    // A command adds no delay, so its peer adds that of both directions.
+    let is_transient = matches!(peer.to_identity(), NodeId::Operator(_));
+    let added_delay = get_link_delay(network, own, peer) * if is_transient { 2 } else { 1 };
     Some(Peer {
         id: peer,
         name: network.get_name(peer),
@@ -110,6 +112,6 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         dial_address,
         max_frame_bytes,
         added_delay,
-        is_transient: matches!(peer.to_identity(), NodeId::Operator(_)),
+        is_transient,
     })
 }

@@ -1,4 +1,4 @@
-//! The caller's handles: [`Endpoint`] sends, [`Events`] receives.
+//! The caller's handle for sending, and the list of peers.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -16,10 +16,11 @@ use tokio::task::AbortHandle;
 
 use crate::bulk_writer::{MIN_BULK_QUEUE_BYTES, write_burst};
 use crate::connection::write_queue;
-use crate::link::{Delivery, Link};
+use crate::events::{Delivery, Events};
+use crate::link::Link;
 use crate::listener::{bind_listener, run_listener};
 use crate::supervisor::{Services, supervise_link};
-use crate::{ANY_INSTANCE, Config, Event, Peer, PeerId, SendError};
+use crate::{ANY_INSTANCE, Config, Peer, PeerId, SendError};
 
 /// The most long frames that are received at once from all instances of one key. Without it, each further
 /// instance would let the key's holder occupy another [`Peer::max_frame_bytes`].
@@ -83,8 +84,7 @@ impl<P: PeerId> Endpoint<P> {
         let (events, receiver) = mpsc::unbounded_channel();
         let endpoint = Self(Arc::new_cyclic(|shared: &Weak<Shared<P>>| {
             let shared = shared.clone();
-            let find_peer =
-                move |key, instance| shared.upgrade()?.find_link(key, instance);
+            let find_peer = move |key, instance| shared.upgrade()?.find_link(key, instance);
             let listener_task = listener.map(|listener| {
                 tokio::spawn(run_listener(
                     listener,
@@ -107,7 +107,7 @@ impl<P: PeerId> Endpoint<P> {
         }));
         endpoint.set_peers(config.peers)?;
         endpoint.0.services.metrics.register(registry);
-        Ok((endpoint, Events(receiver)))
+        Ok((endpoint, Events::new(receiver)))
     }
 
     /// Replaces the peer list. Unchanged peers keep their connections; removed and changed ones
@@ -159,13 +159,18 @@ impl<P: PeerId> Endpoint<P> {
     pub fn send_all(&self, messages: impl IntoIterator<Item = (P, Bytes)>) {
         let mut links = Vec::new();
         for (peer, message) in messages {
-            let _ = self.with_link(peer, |it| links.extend(it.enqueue(message).then(|| it.clone())));
+            let _ =
+                self.with_link(peer, |it| links.extend(it.enqueue(message).then(|| it.clone())));
         }
         let mut bulk_bytes = 0;
         links.retain(|link| {
             let queued_bytes = link.count_queued_bytes();
             let is_bulk = queued_bytes >= MIN_BULK_QUEUE_BYTES;
-            if is_bulk { bulk_bytes += queued_bytes } else { write_queue(link, 1) }
+            if is_bulk {
+                bulk_bytes += queued_bytes
+            } else {
+                write_queue(link, 1)
+            }
             is_bulk
         });
         write_burst(&links, bulk_bytes);
@@ -202,7 +207,8 @@ impl<P: PeerId> Endpoint<P> {
     pub fn list_peer_versions(&self) -> Vec<(P, u8)> {
         let table = self.0.peers.read();
         let connected = table.by_id.iter().filter(|(_, task)| task.link.is_connected());
-        let versions = connected.map(|(&id, it)| (id, it.link.peer_version.load(Ordering::Relaxed)));
+        let versions =
+            connected.map(|(&id, it)| (id, it.link.peer_version.load(Ordering::Relaxed)));
         BTreeMap::from_iter(versions).into_iter().collect()
     }
 
@@ -225,16 +231,11 @@ impl<P: PeerId> Shared<P> {
     fn spawn_peer_task(&self, peer: Peer<P>, long_frame_permits: Arc<Semaphore>) -> PeerTask<P> {
         let metrics = self.services.metrics.clone();
         let link = Arc::new(Link::new(peer, long_frame_permits, self.events.clone(), metrics));
-        let task =
-            self.runtime.spawn(supervise_link(link.clone(), self.services.clone()));
+        let task = self.runtime.spawn(supervise_link(link.clone(), self.services.clone()));
         PeerTask { link, _task: TaskGuard(task.abort_handle()) }
     }
 
-    fn find_link(
-        &self,
-        key: PublicKey,
-        instance: u8,
-    ) -> Option<Arc<Link<P>>> {
+    fn find_link(&self, key: PublicKey, instance: u8) -> Option<Arc<Link<P>>> {
         let table = self.peers.read();
         let find_task = |instance| table.by_id.get(table.ids_by_key.get(&(key, instance))?);
         let task = match instance {
@@ -246,33 +247,4 @@ impl<P: PeerId> Shared<P> {
         };
         Some(task?.link.clone())
     }
-}
-
-/// The events of all peers, in order of arrival. A peer whose unread messages exceed 256 KiB is
-/// slowed by TCP flow control.
-pub struct Events<P: PeerId>(mpsc::UnboundedReceiver<Delivery<P>>);
-
-impl<P: PeerId> Events<P> {
-    /// Waits for the next event; `None` once the endpoint is dropped. Cancel-safe.
-    pub async fn recv(&mut self) -> Option<Event<P>> {
-        self.0.recv().await.map(release_delivery)
-    }
-
-    /// Returns the next event if one is waiting.
-    pub fn try_recv(&mut self) -> Option<Event<P>> {
-        self.0.try_recv().ok().map(release_delivery)
-    }
-}
-
-/// Reopens the receive windows, so that the endpoint can still send.
-impl<P: PeerId> Drop for Events<P> {
-    fn drop(&mut self) {
-        self.0.close();
-        while self.try_recv().is_some() {}
-    }
-}
-
-fn release_delivery<P: PeerId>((event, link): Delivery<P>) -> Event<P> {
-    link.release_event(&event);
-    event
 }

@@ -17,11 +17,11 @@
 
 mod bulk_writer;
 mod connection;
-mod delay;
 mod descriptors;
 mod dialer;
 mod endpoint;
 mod error;
+mod events;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -44,10 +44,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
-pub use delay::start_delay_proxy;
 pub use descriptors::{get_connection_limit, get_handshake_limit};
-pub use endpoint::{Endpoint, Events};
+pub use endpoint::Endpoint;
 pub use error::SendError;
+pub use events::Events;
 pub use moderation::moderate_wake_ups;
 pub use tls::PROTOCOL_VERSIONS;
 pub use tunnel::{TunnelFactory, TunnelSession};
@@ -93,7 +93,7 @@ pub struct Peer<P> {
     pub dial_address: Option<String>,
     /// A longer frame from this peer closes its connection.
     pub max_frame_bytes: usize,
-    /// What this node adds to each direction after the handshake, to simulate distance.
+    /// How long this node holds back each of the peer's events, to simulate distance.
     pub added_delay: Duration,
     /// Whether the peer is a command, whose disconnection is routine and not logged.
     pub is_transient: bool,

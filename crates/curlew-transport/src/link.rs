@@ -8,9 +8,11 @@ use std::task::Waker;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::time::Instant;
 
 use crate::connection::Connection;
 use crate::error::ConnectionError;
+use crate::events::Delivery;
 use crate::frame::{Header, encode_header};
 use crate::telemetry::Metrics;
 use crate::tls::Session;
@@ -23,13 +25,12 @@ const MAX_TOTAL_QUEUE_BYTES: usize = 512 << 20;
 /// A peer's socket is not read while its undelivered events exceed this size. That also bounds
 /// how many of its messages precede another peer's.
 const RECEIVE_WINDOW_BYTES: usize = 256 << 10;
+/// The window of a peer with an added delay, which includes the bytes in transit: 670 MB/s at 100 ms.
+const DELAYED_WINDOW_BYTES: usize = 64 << 20;
 /// Charged per queue entry, so that empty messages are bounded too.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// An empty send queue keeps at most this many slots.
 const IDLE_QUEUE_CAPACITY: usize = 64;
-
-/// An event with the link whose receive window it occupies.
-pub(crate) type Delivery<P> = (Event<P>, Arc<Link<P>>);
 
 /// A frame or a part of one; only the first part has the header.
 pub(crate) struct Fragment {
@@ -250,11 +251,7 @@ impl<P: PeerId> Link<P> {
 
     /// Moves up to `max_bytes` from the send queue to `fragments`. Returns whether the queue is
     /// now empty. If it is not, the caller remains its writer.
-    pub(crate) fn take_fragments(
-        &self,
-        max_bytes: usize,
-        fragments: &mut Vec<Fragment>,
-    ) -> bool {
+    pub(crate) fn take_fragments(&self, max_bytes: usize, fragments: &mut Vec<Fragment>) -> bool {
         let mut state = self.state.lock();
         let mut taken_bytes = 0;
         while taken_bytes < max_bytes
@@ -288,10 +285,14 @@ impl<P: PeerId> Link<P> {
         }
     }
 
+    fn get_window_bytes(&self) -> usize {
+        if self.peer.added_delay.is_zero() { RECEIVE_WINDOW_BYTES } else { DELAYED_WINDOW_BYTES }
+    }
+
     /// Returns whether the receive window has space. If not, the task is woken when it has.
     pub(crate) fn check_receive_window(&self) -> bool {
         let mut state = self.state.lock();
-        state.is_window_closed = state.undelivered_bytes >= RECEIVE_WINDOW_BYTES;
+        state.is_window_closed = state.undelivered_bytes >= self.get_window_bytes();
         !state.is_window_closed
     }
 
@@ -307,8 +308,10 @@ impl<P: PeerId> Link<P> {
 
     fn emit_event(self: &Arc<Self>, state: &mut State, event: Event<P>) {
         let cost = get_event_cost(&event);
+        let delay = Some(self.peer.added_delay).filter(|it| !it.is_zero());
+        let due_time = delay.map(|delay| Instant::now() + delay);
         // Without a receiver, events are discarded and the endpoint can still send.
-        if self.events.send((event, self.clone())).is_ok() {
+        if self.events.send(Delivery { event, link: self.clone(), due_time }).is_ok() {
             state.undelivered_bytes += cost;
         }
     }
@@ -317,7 +320,7 @@ impl<P: PeerId> Link<P> {
     pub(crate) fn release_event(&self, event: &Event<P>) {
         let mut state = self.state.lock();
         state.undelivered_bytes -= get_event_cost(event);
-        if state.undelivered_bytes < RECEIVE_WINDOW_BYTES
+        if state.undelivered_bytes < self.get_window_bytes()
             && std::mem::take(&mut state.is_window_closed)
         {
             state.wake_task();

@@ -89,9 +89,7 @@ pub(crate) struct RecordLayer {
 }
 
 impl RecordLayer {
-    pub(crate) fn new(
-        (secrets, schedule): (ExtractedSecrets, impl KeySchedule + 'static),
-    ) -> Self {
+    pub(crate) fn new((secrets, schedule): (ExtractedSecrets, impl KeySchedule + 'static)) -> Self {
         Self {
             sending: TrafficKey::new(secrets.tx),
             receiving: TrafficKey::new(secrets.rx),

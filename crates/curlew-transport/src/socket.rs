@@ -7,10 +7,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::delay::delay_stream;
 use crate::liveness::PEER_TIMEOUT;
 use crate::telemetry::Metrics;
 
@@ -30,26 +29,8 @@ pub(crate) fn get_keepalive_time(peer_count: usize) -> Duration {
     Duration::from_secs(time.as_secs()).max(MIN_KEEPALIVE_TIME)
 }
 
-trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
-
-impl<S: AsyncRead + AsyncWrite + Unpin> ByteStream for S {}
-
-enum Stream {
-    Direct(TcpStream),
-    Delayed(DuplexStream),
-}
-
-impl Stream {
-    fn as_pin_mut(&mut self) -> Pin<&mut dyn ByteStream> {
-        match self {
-            Self::Direct(stream) => Pin::new(stream),
-            Self::Delayed(stream) => Pin::new(stream),
-        }
-    }
-}
-
 pub(crate) struct Socket {
-    stream: Stream,
+    stream: TcpStream,
     metrics: Arc<Metrics>,
 }
 
@@ -66,12 +47,12 @@ impl Socket {
         // Bounds unanswered keepalive probes, retransmissions and a closed receive window.
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(PEER_TIMEOUT + keepalive_time - MIN_KEEPALIVE_TIME))?;
-        Ok(Self { stream: Stream::Direct(stream), metrics })
+        Ok(Self { stream, metrics })
     }
 
     /// Whether the kernel shrinks the congestion window of an idle connection, and round trips count.
     pub(crate) fn is_slow_after_idle(&self) -> bool {
-        let Stream::Direct(stream) = &self.stream else { return false };
+        let stream = &self.stream;
         #[cfg(target_os = "linux")]
         if SockRef::from(stream).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
             return false;
@@ -81,20 +62,7 @@ impl Socket {
 
     /// Makes the drop of the socket reset the connection. Otherwise the kernel would still send its buffer.
     pub(crate) fn discard_unsent_bytes(&self) {
-        if let Stream::Direct(stream) = &self.stream {
-            let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
-        }
-    }
-
-    /// Delays all further bytes by `delay` in each direction.
-    pub(crate) fn add_delay(self, delay: Duration) -> io::Result<Self> {
-        let stream = match self.stream {
-            Stream::Direct(stream) if !delay.is_zero() => {
-                Stream::Delayed(delay_stream(stream, delay)?)
-            }
-            stream => stream,
-        };
-        Ok(Self { stream, ..self })
+        let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
     }
 }
 
@@ -105,7 +73,7 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
-        ready!(self.stream.as_pin_mut().poll_read(context, buffer))?;
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.metrics.received_bytes.inc_by((buffer.filled().len() - initial_length) as u64);
         Poll::Ready(Ok(()))
     }
@@ -117,17 +85,17 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let length = ready!(self.stream.as_pin_mut().poll_write(context, bytes))?;
+        let length = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
         self.metrics.sent_bytes.inc_by(length as u64);
         Poll::Ready(Ok(length))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.stream.as_pin_mut().poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.stream.as_pin_mut().poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 

@@ -59,16 +59,13 @@ impl Services {
     }
 }
 
-pub(crate) async fn supervise_link<P: PeerId>(
-    link: Arc<Link<P>>,
-    services: Arc<Services>,
-) {
+pub(crate) async fn supervise_link<P: PeerId>(link: Arc<Link<P>>, services: Arc<Services>) {
     let mut backoff = Backoff::default();
     let mut dialer = link.peer.dial_address.as_deref().map(Dialer::new);
     link.register_task(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
     loop {
         let accept = poll_fn(|_| link.take_accepted_session().map_or(Poll::Pending, Poll::Ready));
-        let mut session = tokio::select! {
+        let session = tokio::select! {
             biased;
             session = accept => session,
             // Boxed, so that a connected task does not keep the handshake's memory.
@@ -77,13 +74,6 @@ pub(crate) async fn supervise_link<P: PeerId>(
             }
         };
         let name = &link.peer.name;
-        session.socket = match session.socket.add_delay(link.peer.added_delay) {
-            Ok(socket) => socket,
-            Err(error) => {
-                services.disconnect_log.warn(format_args!("cannot delay {name}'s link: {error}"));
-                continue;
-            }
-        };
         // Connection events occupy the window too, which bounds them for a reconnecting peer.
         poll_fn(|_| match link.check_receive_window() {
             true => Poll::Ready(()),

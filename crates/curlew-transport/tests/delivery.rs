@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use curlew_transport::{Config, Event, MAX_FRAME_BYTES, Peer, SendError};
 use support::{
@@ -205,5 +207,70 @@ async fn long_frames_of_all_instances_of_one_key_arrive() {
     let (mut center, nodes) = send_from_instances(&message, u64::MAX).await;
     for _ in &nodes {
         assert!(matches!(center.receive_event().await, Event::Message(_, it) if it == message));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_calls_of_send_all_keep_the_order_of_each_thread() {
+    const LENGTHS: [usize; 6] = [2, 100, 20_000, 2, 700_000, 3 << 20];
+    let (center, mut nodes) = start_star(3).await;
+    let create_message = |thread: u8, index: usize| {
+        Bytes::from([thread, index as u8].repeat(LENGTHS[index % 6] / 2))
+    };
+    for thread in 0..2 {
+        let endpoint = center.endpoint.clone();
+        std::thread::spawn(move || {
+            for index in 0..36 {
+                // Peer 4 is not listed.
+                endpoint.send_all((1..=4).map(|peer| (peer, create_message(thread, index))));
+            }
+        });
+    }
+    let receive_all = async |node: &mut Node| {
+        let mut counts = [0; 2];
+        while counts != [36; 2] {
+            let Event::Message(0, message) = node.receive_event().await else { panic!() };
+            let count = &mut counts[usize::from(message[0])];
+            assert!(message == create_message(message[0], *count));
+            *count += 1;
+        }
+    };
+    for node in &mut nodes {
+        receive_all(node).await;
+    }
+}
+
+#[tokio::test]
+async fn send_all_writes_one_record_without_running_a_task() {
+    let (mut listener, dialer) = start_connected_pair().await;
+    let handshake_bytes = dialer.get_metric("sent_bytes_total");
+    dialer.endpoint.send_all(vec![(0, vec![0; 100].into()); 10]);
+    assert_eq!(dialer.get_metric("sent_bytes_total") - handshake_bytes, 10 * 104 + 22);
+    assert_eq!(listener.receive_event().await, Event::Message(1, vec![0; 100].into()));
+}
+
+#[tokio::test]
+async fn added_delay_holds_a_whole_burst_and_the_disconnection_of_only_its_peer() {
+    const DELAY: Duration = Duration::from_hours(1);
+    let peers = vec![Peer { added_delay: DELAY, ..create_peer(1, None) }, create_peer(2, None)];
+    let mut center = Node::start(create_config(0, peers)).await;
+    let peers = vec![create_peer(0, center.get_address())];
+    let mut distant = Node::start(create_config(1, peers.clone())).await;
+    assert_eq!(distant.receive_event().await, Event::Connected(0));
+    let (start, messages) =
+        (tokio::time::Instant::now(), (0..32).map(|it| Bytes::from(vec![it; 1 << 20])));
+    distant.endpoint.send_all(messages.clone().map(|message| (0, message)));
+    wait_until(|| center.get_metric("received_messages_total") == 32).await;
+    drop(distant);
+    wait_until(|| !center.endpoint.is_connected(1)).await;
+    let _near = Node::start(create_config(2, peers)).await;
+    assert_eq!(center.receive_event().await, Event::Connected(2));
+    assert_eq!(center.events.try_recv(), None);
+
+    tokio::time::pause();
+    assert_eq!(center.events.recv().await, Some(Event::Connected(1)));
+    for expected in messages.map(|it| Event::Message(1, it)).chain([Event::Disconnected(1)]) {
+        assert!(center.events.recv().await == Some(expected));
+        assert!((DELAY..2 * DELAY).contains(&start.elapsed()));
     }
 }

@@ -1,6 +1,7 @@
 //! Where the charge for a received message starts, and where it ends for Simplex.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, IoBuf, IoBufs, Sink, Stream};
@@ -10,6 +11,7 @@ use rand_core::CryptoRng;
 use super::PeerKey;
 use super::budget::Budgets;
 use super::channel::Channel;
+use super::delay::DelayedReceiver;
 
 /// The frames of `commonware_p2p::authenticated::lookup`. The channel's number follows the prefix
 /// of a data frame. With any other encoding no message would pass, so none escapes its budget.
@@ -21,6 +23,8 @@ const PING_PREFIX: u8 = 1;
 pub struct ChargingUpgrader<U> {
     pub inner: U,
     pub budgets: Budgets,
+    /// [`Config::added_delay`](crate::Config::added_delay).
+    pub added_delay: Duration,
 }
 
 pub struct ChargingReceiver<R> {
@@ -35,7 +39,7 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
     type PublicKey = PeerKey;
     type Error = U::Error;
     type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
-    type Receiver<I: Stream, O: Sink> = ChargingReceiver<U::Receiver<I, O>>;
+    type Receiver<I: Stream, O: Sink> = ChargingReceiver<DelayedReceiver<U::Receiver<I, O>>>;
 
     fn public_key(&self) -> PeerKey {
         self.inner.public_key()
@@ -52,6 +56,7 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
         let (sender, inner) =
             self.inner.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await?;
+        let inner = DelayedReceiver::new(inner, self.added_delay);
         Ok((sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
     }
 
@@ -70,6 +75,7 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
     {
         let (peer, sender, inner) =
             self.inner.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
+        let inner = DelayedReceiver::new(inner, self.added_delay);
         Ok((peer.clone(), sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
     }
 }

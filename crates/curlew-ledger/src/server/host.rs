@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconKeyCertificate;
+use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::Status;
-use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::upgrade::VersionReport;
 use curlew_messages::{Network, NodeId};
 

@@ -26,10 +26,10 @@ use curlew_gateway::{
 };
 use curlew_indexer::index::SessionRow;
 use curlew_lsm::Store;
+use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
-use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::shards::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -86,7 +86,10 @@ pub(super) async fn run_advice_log(
             mark_verified().await;
             Ok(())
         };
-        tokio::try_join!(send_counters(member, &log, &ledger, &driver, count_sender), mark_after_first_count)
+        tokio::try_join!(
+            send_counters(member, &log, &ledger, &driver, count_sender),
+            mark_after_first_count
+        )
     };
     tokio::select! {
         result = verify_and_send => result.map(drop),
@@ -111,7 +114,8 @@ async fn send_counters(
     });
     let swaps = ticks.boxed().map(|query_id| {
         let count = log.get_write_count();
-        let (previous_count, counter) = (std::mem::replace(&mut last_count, count), log.seal_counter(count));
+        let (previous_count, counter) =
+            (std::mem::replace(&mut last_count, count), log.seal_counter(count));
         let round = ledger.route_advice_counter(clock.get_unix_ms(), member, counter);
         async move {
             let Some(round) = round else {

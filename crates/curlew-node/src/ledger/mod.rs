@@ -133,7 +133,11 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let issuer = KeyIssuer::new(&*keystore, identity.network.id(), firm);
         let counter_keys = Some((issuer, network.clone()));
         let host = ProcessHost {
-            advice_counters: start_counter_store(&config.node.data_directory, endpoint.clone(), counter_keys)?,
+            advice_counters: start_counter_store(
+                &config.node.data_directory,
+                endpoint.clone(),
+                counter_keys,
+            )?,
             consensus,
             endpoint,
             policies: policies.clone(),

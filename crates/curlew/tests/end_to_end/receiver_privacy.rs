@@ -37,7 +37,10 @@ impl Traffic {
                 }
                 SegmentRequest::Latest => {}
             },
-            Message::SwapAdviceCounter(_) | Message::CollectCounter(_) | Message::GetStatus | Message::GetPolicy { .. } => {}
+            Message::SwapAdviceCounter(_)
+            | Message::CollectCounter(_)
+            | Message::GetStatus
+            | Message::GetPolicy { .. } => {}
             request => panic!("unexpected request {:x}", request.to_frame()),
         }
     }

@@ -2,9 +2,9 @@
 //! count under a mask that derives from the MAC. Two values reveal nothing about their counts.
 
 use curlew_crypto::{Keystore, Secret};
+use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
-use curlew_messages::advice_counter::SealedCounter;
 
 fn compute_mac(key: &dyn Keystore, nonce: Tag, salt: Tag, count: u64) -> Tag {
     let input = codec::encode(&(nonce, salt, count));
