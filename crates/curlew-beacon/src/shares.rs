@@ -20,7 +20,7 @@ use crate::{BeaconSignature, get_fault_tolerance};
 const GROUP_ORDER: &[u8] = b"73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
 /// The factors of the curve's cofactor below 10,177, which is above every node count.
 const SMALL_COFACTOR: u32 = 3 * 11 * 11;
-/// The most polynomials that one call of [`ShareCombiner::combine_shares`] tries.
+/// The most polynomials that one call of [`ShareCombiner::combine_divided_shares`] tries.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// One ledger node's share of the signature over a finalized block's result.
@@ -52,9 +52,27 @@ impl BeaconShare {
     }
 }
 
-/// Returns the divisor of a [`DividedShare`]. Each Lagrange denominator divides (`node_count` - 1)!.
+impl DividedShare {
+    /// Returns the factors of the divisor. Each Lagrange denominator divides (`node_count` - 1)!.
+    pub fn list_divisor_factors(node_count: usize) -> impl Iterator<Item = u64> {
+        (1..node_count as u64).chain([SMALL_COFACTOR.into()])
+    }
+
+    /// Decompresses a `signature` by a divided key share. An invalid one stays invalid.
+    pub fn decompress(signature: &BeaconSignature) -> Self {
+        Self(AffinePoint::uncompress(&signature.0).map_or([0; _], |point| point.serialize()))
+    }
+
+    /// Returns the undivided share. An invalid one stays invalid.
+    pub fn undivide(&self, node_count: usize) -> BeaconSignature {
+        SharePoint::from_divided(self).map_or(BeaconSignature([0; _]), |SharePoint(point)| {
+            compress_point(sum_multiples(&[(compute_common_divisor(node_count), point)]))
+        })
+    }
+}
+
 fn compute_common_divisor(node_count: usize) -> BigInt {
-    (1..node_count).fold(SMALL_COFACTOR.into(), |product: BigInt, factor| product * factor)
+    DividedShare::list_divisor_factors(node_count).product()
 }
 
 /// Identifies one share of the ledger's key.
@@ -93,19 +111,10 @@ pub struct ShareCombiner {
 }
 
 impl ShareCombiner {
-    /// Returns the signature if it finds 2f + 1 of `shares`, by node index, on one polynomial.
+    /// Returns the signature if it finds 2f + 1 of the divided `shares`, by node index, on one polynomial.
     ///
     /// The caller guarantees that each share comes from the node with that index among `node_count`,
     /// and that the honest ones sign one message in one epoch. Otherwise the result can be forged.
-    pub fn combine_shares(
-        &mut self,
-        node_count: usize,
-        shares: &BTreeMap<usize, SharePoint>,
-    ) -> Option<BeaconSignature> {
-        self.recover_signature(node_count, shares, recover_constant_term)
-    }
-
-    /// [`Self::combine_shares`] for the points of [`DividedShare`]s.
     ///
     /// The components of the shares whose order is a prime above `node_count` lie on one polynomial too, which is 0
     /// at f + 1 honest nodes. The multiplication by [`SMALL_COFACTOR`] removes the other components outside G1.

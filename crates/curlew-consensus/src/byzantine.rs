@@ -4,7 +4,7 @@ use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Context, Notarize, Proposal, Vote};
 use commonware_cryptography::{ed25519, sha256};
 use commonware_p2p::{Recipients, Sender as _};
-use curlew_beacon::BeaconSignature;
+use curlew_beacon::DividedShare;
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_ELAPSED_MS;
@@ -65,13 +65,12 @@ pub fn equivocate(
     }
 }
 
-pub fn alter_share(node: &Node, share: Option<BeaconSignature>) -> Option<BeaconSignature> {
+pub fn alter_share(node: &Node, share: Option<DividedShare>) -> Option<DividedShare> {
     match node.config.misbehavior {
         Some(Misbehavior::WithholdShares) => None,
-        Some(Misbehavior::CorruptShares) => share.map(|mut share| {
-            // This bit of the compressed encoding negates the point.
-            share.0[0] ^= 0x20;
-            share
+        Some(Misbehavior::CorruptShares) => share.map(|share| {
+            // A multiple of the share is a valid point.
+            DividedShare::decompress(&share.undivide(1))
         }),
         _ => share,
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_beacon::BeaconShare;
+use curlew_beacon::{BeaconShare, DividedShare};
 use curlew_crypto::Digest;
 
 use crate::Peer;
@@ -79,7 +79,7 @@ pub trait StateMachine: Send + 'static {
 
     /// Receives this node's signature share for the finalized block that was just executed, as the
     /// other nodes do. A node that is catching up skips the call. It must not affect the state.
-    fn publish_share(&mut self, _share: BeaconShare) {}
+    fn publish_share(&mut self, _share: BeaconShare<DividedShare>) {}
 
     /// Receives the beacon of the block that was just executed, before its height is published. It must
     /// be quick, and must not affect the state.

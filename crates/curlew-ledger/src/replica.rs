@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_beacon::BeaconShare;
+use curlew_beacon::{BeaconShare, DividedShare};
 use curlew_crypto::Digest;
 use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
 use curlew_messages::block::BlockResult;
@@ -78,7 +78,10 @@ impl Replica {
     }
 
     /// Encodes this node's signature `share` of the last executed block, unless no gateway needs it.
-    pub fn encode_announcements(&self, share: BeaconShare) -> Option<AnnouncementFrames> {
+    pub fn encode_announcements(
+        &self,
+        share: BeaconShare<DividedShare>,
+    ) -> Option<AnnouncementFrames> {
         AnnouncementFrames::encode(self.recipients.clone(), share, &self.last_stored_result)
     }
 

@@ -31,8 +31,8 @@ pub struct Announcement<'a> {
 
 impl<'a> Announcement<'a> {
     /// Creates the announcement for a subscriber.
-    pub fn new(share: BeaconShare, result: &'a [u8]) -> Self {
-        Self { share: share.divide(), result_hash: hash_stored_result(result), result }
+    pub fn new(share: BeaconShare<DividedShare>, result: &'a [u8]) -> Self {
+        Self { share, result_hash: hash_stored_result(result), result }
     }
 }
 
@@ -61,7 +61,11 @@ pub struct AnnouncementFrames {
 
 impl AnnouncementFrames {
     /// Encodes `share` of the block with the stored `result`, unless no gateway can use it.
-    pub fn encode(recipients: BTreeSet<NodeId>, share: BeaconShare, result: &[u8]) -> Option<Self> {
+    pub fn encode(
+        recipients: BTreeSet<NodeId>,
+        share: BeaconShare<DividedShare>,
+        result: &[u8],
+    ) -> Option<Self> {
         (!recipients.is_empty() && result.len() <= MAX_ANNOUNCED_RESULT_BYTES).then(|| {
             let announcement = Announcement::new(share, result);
             let [with_result, without_result] = [result, &[]]

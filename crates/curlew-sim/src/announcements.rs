@@ -40,7 +40,7 @@ impl Simulation {
             Some(FeedBehaviour::InflatedHeight) => height += 1,
         }
         let point = SimulatedBeacon::derive_share(&signature, signer);
-        let share = BeaconShare { height, signer, point };
+        let share = BeaconShare { height, signer, point }.divide();
         match behaviour {
             Some(FeedBehaviour::Stale) => {
                 AnnouncementFrames::encode(recipients, share, &previous.stored_result)

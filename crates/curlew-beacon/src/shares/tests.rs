@@ -22,6 +22,12 @@ fn create_shares(
     (sign(0), indices.into_iter().map(create_share).collect())
 }
 
+impl ShareCombiner {
+    fn combine_shares(&mut self, node_count: usize, shares: &Shares) -> Option<BeaconSignature> {
+        self.recover_signature(node_count, shares, recover_constant_term)
+    }
+}
+
 fn combine_once(node_count: usize, shares: &Shares) -> Option<BeaconSignature> {
     ShareCombiner::default().combine_shares(node_count, shares)
 }
@@ -169,7 +175,9 @@ fn divided_share_off_the_curve_is_rejected() {
     let (point, signer) =
         (create_shares(1, []).0, ShareSigner { epoch: 0, node_count: 12, index: 0 });
     let mut divided = BeaconShare { height: 5, signer, point }.divide().point;
+    assert_eq!(divided.undivide(12), point);
     divided.0[95] ^= 1;
+    assert!(SharePoint::decompress(&divided.undivide(12)).is_none());
     assert!(SharePoint::from_divided(&divided).is_none());
     let invalid = BeaconShare { height: 5, signer, point: BeaconSignature([0; 48]) }.divide();
     assert!(SharePoint::from_divided(&invalid.point).is_none());

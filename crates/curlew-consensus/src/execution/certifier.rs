@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_beacon::{
-    BeaconShare, BeaconSignature, BeaconVerifier, ShareCombiner, SharePoint, ShareSigner,
-    compute_signed_message, get_fault_tolerance, interpolate_signature,
+    BeaconShare, BeaconSignature, BeaconVerifier, DividedShare, ShareCombiner, SharePoint,
+    ShareSigner, compute_signed_message, get_fault_tolerance, interpolate_signature,
 };
 use curlew_crypto::Digest;
 use futures::FutureExt;
@@ -31,7 +31,9 @@ const MAX_HEIGHTS_AHEAD: u64 = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a node with f + 1 shares waits for 2f + 1, which need no pairing.
 const SHARE_WAIT: Duration = Duration::from_millis(3);
-/// After such a wait has failed, the node does not wait for this many heights.
+/// After so many consecutive waits have failed, the node waits only at one height in
+/// [`UNAWAITED_HEIGHT_COUNT`].
+const MAX_FAILED_WAIT_COUNT: u32 = 3;
 const UNAWAITED_HEIGHT_COUNT: u64 = 16;
 
 /// What a share signs, in the order of signing.
@@ -52,7 +54,7 @@ pub struct SignatureShare {
 
 #[derive(Serialize, Deserialize)]
 enum Statement {
-    Share(BeaconSignature),
+    Share(DividedShare),
     /// What the sender would sign. It precedes the share under [`SigningRule::AfterQuorum`].
     Announcement(Digest),
 }
@@ -68,13 +70,14 @@ pub struct Certifier {
     announcements: BTreeMap<Subject, Announcements>,
     /// Unverified shares by subject and sender. An invalid one leaves `None`, so that each sender
     /// causes at most one failed recovery for a subject.
-    shares: BTreeMap<Subject, BTreeMap<usize, Option<BeaconSignature>>>,
+    shares: BTreeMap<Subject, BTreeMap<usize, Option<DividedShare>>>,
     /// Senders whose latest checked share was invalid. Theirs are checked before they are used.
     suspects: BTreeSet<usize>,
     /// Unverified complete signatures from a peer that is ahead.
     fetched: BTreeMap<u64, BeaconSignature>,
     /// The first height at which this node waits for 2f + 1 shares again.
     awaited_height: u64,
+    failed_wait_count: u32,
 }
 
 impl Certifier {
@@ -94,6 +97,7 @@ impl Certifier {
             suspects,
             fetched,
             awaited_height: 0,
+            failed_wait_count: 0,
         }
     }
 
@@ -104,7 +108,7 @@ impl Certifier {
         height: u64,
         result_digest: Digest,
         is_catching_up: bool,
-        publish_share: impl FnOnce(BeaconShare),
+        publish_share: impl FnOnce(BeaconShare<DividedShare>),
     ) -> Result<BeaconSignature, ConsensusError> {
         let (node, verifier) = (self.node.clone(), self.verifier.clone());
         let is_valid = |signature: &BeaconSignature| {
@@ -161,7 +165,7 @@ impl Certifier {
         receiver: &mut Receiver<SignatureShare>,
         subject: Subject,
         digest: Digest,
-        publish_share: impl FnOnce(BeaconShare),
+        publish_share: impl FnOnce(BeaconShare<DividedShare>),
     ) -> Result<BeaconSignature, ConsensusError> {
         self.shares = self.shares.split_off(&subject);
         self.announcements = self.announcements.split_off(&subject);
@@ -177,7 +181,7 @@ impl Certifier {
         {
             return Ok(signature);
         }
-        let (own_index, own_share) = self.membership.key.sign(&message).unzip();
+        let (own_index, own_share) = self.membership.key.sign_divided(&message).unzip();
         self.shares.entry(subject).or_default().extend(own_index.map(|index| (index, own_share)));
         #[cfg(feature = "byzantine")]
         let own_share = crate::byzantine::alter_share(&node, own_share);
@@ -202,6 +206,9 @@ impl Certifier {
             }
             let signature =
                 own_index.and_then(|index| self.combine_without_pairing(subject, index));
+            if signature.is_some() {
+                (self.awaited_height, self.failed_wait_count) = (0, 0);
+            }
             let is_waiting = own_index.is_some() && self.is_share_wait_useful(subject);
             if is_waiting {
                 wait_deadline.get_or_insert_with(|| Instant::now() + SHARE_WAIT);
@@ -222,7 +229,9 @@ impl Certifier {
                 }
                 received = receiver.receive() => self.add_share(subject, received?),
                 Some(()) = wait, if is_waiting => {
-                    self.awaited_height = subject.height + UNAWAITED_HEIGHT_COUNT;
+                    self.failed_wait_count = MAX_FAILED_WAIT_COUNT.min(self.failed_wait_count + 1);
+                    let is_futile = self.failed_wait_count == MAX_FAILED_WAIT_COUNT;
+                    self.awaited_height = subject.height + if is_futile { UNAWAITED_HEIGHT_COUNT } else { 1 };
                 }
             }
         }
@@ -342,8 +351,8 @@ impl Certifier {
         let indices = Vec::from_iter([&own_index].into_iter().chain(others));
         let selected = indices.get(..=2 * get_fault_tolerance(node_count))?.iter();
         let points =
-            selected.map(|&&index| Some((index, SharePoint::decompress(&shares[&index]?)?)));
-        ShareCombiner::default().combine_shares(node_count, &points.collect::<Option<_>>()?)
+            selected.map(|&&index| Some((index, SharePoint::from_divided(&shares[&index]?)?)));
+        ShareCombiner::default().combine_divided_shares(node_count, &points.collect::<Option<_>>()?)
     }
 
     /// Interpolates first and verifies once. Shares are verified singly only after a failure.
@@ -357,7 +366,8 @@ impl Certifier {
         loop {
             let mut selected: Vec<_> = shares.iter().filter_map(|(&i, &s)| Some((i, s?))).collect();
             selected.sort_by_key(|(index, _)| self.suspects.contains(index));
-            let selected = selected.get(..key.get_threshold())?;
+            let selected = selected.get(..key.get_threshold())?.iter();
+            let selected = &Vec::from_iter(selected.map(|(i, s)| (*i, s.undivide(key.node_count))));
             let is_bad = |&&(index, share): &&(usize, BeaconSignature)| {
                 !key.verify_share(index, message, &share)
             };

@@ -14,12 +14,12 @@ use commonware_cryptography::bls12381::primitives::group::{
 };
 use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
-use commonware_math::algebra::{CryptoGroup, Space};
+use commonware_math::algebra::{CryptoGroup, Field, Space};
 use commonware_math::poly::{Interpolator, Poly};
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Map;
 use commonware_utils::sys_rng;
-use curlew_beacon::{BeaconKey, BeaconSignature, CIPHERSUITE, get_fault_tolerance};
+use curlew_beacon::{BeaconKey, BeaconSignature, CIPHERSUITE, DividedShare, get_fault_tolerance};
 use curlew_crypto::{Digest, PublicKey, Secret};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -129,6 +129,9 @@ pub struct ThresholdKey {
     commitment: Poly<G2>,
     /// With this node's index. `None` if it is no receiver, or a dealer sent it an invalid share.
     share: Option<(usize, Private)>,
+    pub node_count: usize,
+    /// The inverse of the divisor of a [`DividedShare`].
+    inverse_divisor: Scalar,
 }
 
 impl ThresholdKey {
@@ -140,7 +143,11 @@ impl ThresholdKey {
         let commitment = interpolate(commitments.collect()).expect("the dealers are distinct");
         let shares = sharing.dealings.keys().map(|&d| Some((d, sharing.decrypt_share(config, d)?)));
         let share = shares.collect::<Option<_>>().and_then(interpolate).map(Private::new);
-        Self { commitment, share: find_own_index(&sharing.receivers, &*config.keystore).zip(share) }
+        let share = find_own_index(&sharing.receivers, &*config.keystore).zip(share);
+        let node_count = sharing.receivers.len();
+        let divisor = DividedShare::list_divisor_factors(node_count)
+            .fold(Scalar::from_u64(1), |product, factor| product * &Scalar::from_u64(factor));
+        Self { commitment, share, node_count, inverse_divisor: divisor.inv() }
     }
 
     /// Deals this node's share to the receivers of `next`. Returns this node's index as well.
@@ -175,10 +182,16 @@ impl ThresholdKey {
     }
 
     /// Returns this node's index and its share of the signature.
-    pub fn sign(&self, message: &Digest) -> Option<(usize, BeaconSignature)> {
+    pub fn sign_divided(&self, message: &Digest) -> Option<(usize, DividedShare)> {
         let (index, share) = self.share.as_ref()?;
-        let point = ops::sign::<MinSig>(share, CIPHERSUITE, &message.0);
-        Some((*index, BeaconSignature(encode_array(&point))))
+        let divided = Private::new(share.expose(Scalar::clone) * &self.inverse_divisor);
+        let point = ops::sign::<MinSig>(&divided, CIPHERSUITE, &message.0);
+        Some((*index, DividedShare::decompress(&BeaconSignature(encode_array(&point)))))
+    }
+
+    #[cfg(test)]
+    pub fn sign(&self, message: &Digest) -> Option<(usize, BeaconSignature)> {
+        self.sign_divided(message).map(|(index, share)| (index, share.undivide(self.node_count)))
     }
 
     pub fn verify_share(

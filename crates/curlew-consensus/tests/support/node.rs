@@ -176,7 +176,7 @@ impl StateMachine for HashMachine {
     }
 
     /// Only finalized blocks are executed, so no share precedes finality.
-    fn publish_share(&mut self, share: curlew_beacon::BeaconShare) {
+    fn publish_share(&mut self, share: curlew_beacon::BeaconShare<curlew_beacon::DividedShare>) {
         assert_eq!(share.height, self.height);
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
-use curlew_beacon::BeaconShare;
+use curlew_beacon::{BeaconShare, DividedShare};
 use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, SigningRule, StateMachine};
 use curlew_counters::KeyIssuer;
 use curlew_crypto::Digest;
@@ -293,7 +293,7 @@ impl StateMachine for ReplicaAdapter {
         }
     }
 
-    fn publish_share(&mut self, share: BeaconShare) {
+    fn publish_share(&mut self, share: BeaconShare<DividedShare>) {
         if let Some(frames) = self.replica.encode_announcements(share) {
             self.announcements.send_replace(frames);
         }

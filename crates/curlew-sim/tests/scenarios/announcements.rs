@@ -70,7 +70,10 @@ impl TestFollower {
     fn send_share(&mut self, firm: u8, signer: ShareSigner, block: &TestBlock) {
         let point = SimulatedBeacon::derive_share(&block.signature, signer);
         let share = BeaconShare { height: block.height, signer, point };
-        self.send_message(firm, Message::Announcement(Announcement::new(share, &block.result)));
+        self.send_message(
+            firm,
+            Message::Announcement(Announcement::new(share.divide(), &block.result)),
+        );
     }
 
     /// Sends the shares of `firms` in the epoch of the genesis.
@@ -143,7 +146,8 @@ fn result_that_the_quorum_did_not_name_is_ignored() {
     let mut test = TestFollower::new(&[]);
     let (block, signer) = (test.create_block(1), get_genesis_signer(11));
     let point = SimulatedBeacon::derive_share(&block.signature, signer);
-    let honest = Announcement::new(BeaconShare { height: 1, signer, point }, &block.result);
+    let honest =
+        Announcement::new(BeaconShare { height: 1, signer, point }.divide(), &block.result);
     let result = &test.create_block_with(1, test.follower.network(), 2).result;
     test.send_message(11, Message::Announcement(Announcement { result, ..honest }));
     test.send_shares(0..7, &block);
