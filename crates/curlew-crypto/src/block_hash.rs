@@ -81,7 +81,11 @@ impl BlockHasher {
     /// Returns the state.
     #[inline]
     pub fn digest(self) -> Digest {
-        Digest(bytemuck::cast(self.0.map(u32::to_be_bytes)))
+        let mut words = self.0;
+        for word in &mut words {
+            *word = word.to_be();
+        }
+        Digest(bytemuck::cast(words))
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use zeroize::{ZeroizeOnDrop, Zeroizing};
+use zeroize::Zeroizing;
 
 use crate::{PublicKey, Signature};
 
@@ -14,8 +14,17 @@ use crate::{PublicKey, Signature};
 const KEY_FILE_PREFIX: &str = "curlew-key-1:";
 
 /// 32 secret bytes, redacted when printed and zeroized when dropped.
-#[derive(Clone, ZeroizeOnDrop)]
+#[derive(Clone)]
 pub struct Secret([u8; 32]);
+
+/// `Zeroize` writes one byte at a time, and a payment drops about 100 secrets.
+impl Drop for Secret {
+    #[inline]
+    fn drop(&mut self) {
+        self.0 = [0; 32];
+        zeroize::optimization_barrier(&self.0);
+    }
+}
 
 impl Secret {
     /// Draws a secret from the operating system's random source.

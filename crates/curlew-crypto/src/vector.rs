@@ -120,16 +120,16 @@ pub fn add_quotients(
         #[inline(always)]
         move || {
             for degree in (0..length).rev() {
-                for ((carry, factor), polynomial) in
-                    carries.iter_mut().zip(factors).zip(polynomials)
-                {
-                    let product = u128::from(*carry) * factor;
-                    let coefficient = polynomial.get(degree).map_or(0, |it| it.0);
+                for index in 0..4 {
+                    let product = u128::from(carries[index]) * factors[index];
+                    let coefficient = polynomials[index].get(degree).map_or(0, |it| it.0);
                     let value = (product >> 64) as u64 + (product as u64 >> 3) + coefficient;
-                    *carry = (value & MODULUS) + (value >> MODULUS_BITS);
+                    carries[index] = (value & MODULUS) + (value >> MODULUS_BITS);
                 }
                 if let Some(index) = degree.checked_sub(1) {
-                    sum[index] = Element::new(sum[index].0 + carries.iter().sum::<u64>());
+                    sum[index] = Element::new(
+                        sum[index].0 + carries[0] + carries[1] + carries[2] + carries[3],
+                    );
                 }
             }
             carries.map(Element::new)

@@ -205,9 +205,11 @@ impl RowSumcheck {
         for lines in &mut self.factors {
             *lines = Lines::new(lines.fold(coordinate), 1);
         }
-        let values = [Extension::ONE - coordinate, coordinate];
-        let halves = self.buckets.iter().map(|&bucket| usize::from(bucket & table_length != 0));
-        multiply(&mut self.entries, &KeyValues::from_iter(halves.map(|half| values[half])));
+        let (values, mut factors) = ([Extension::ONE - coordinate, coordinate], KeyValues::new());
+        for &bucket in &self.buckets {
+            factors.push(values[usize::from(bucket & table_length != 0)]);
+        }
+        multiply(&mut self.entries, &factors);
     }
 
     /// After the last round, returns the [`DIGIT_COUNT`] factors of each slot of the second sumcheck.

@@ -2,12 +2,15 @@
 //!
 //! A register holds 2 extension elements as they lie in memory. AVX2 multiplies 32-bit operands, so words
 //! are split into limbs of 31 and 30 bits, and a product of words takes 4 instructions.
+//!
+//! The loops use indices. Without link-time optimization, iterator adapters stay calls inside them, which triples their time.
 
+#![allow(clippy::needless_range_loop, reason = "see above")]
 #![allow(unsafe_code, reason = "masked loads and calls after run-time feature detection")]
 
 use std::arch::x86_64::*;
 
-use bytemuck::{Pod, cast, pod_read_unaligned};
+use bytemuck::{Pod, cast};
 
 use super::{GROUP_BYTE_COUNT, GROUP_WORD_COUNT, portable};
 use crate::{Element, Extension, MODULUS};
@@ -139,10 +142,12 @@ impl Sum {
     #[inline]
     #[target_feature(enable = "avx2")]
     fn add(&mut self, product: Product) {
-        for ((wrapped, high), part) in self.wrapped.iter_mut().zip(&mut self.high).zip(product) {
-            *wrapped = _mm256_add_epi64(*wrapped, part);
-            *high = _mm256_add_epi64(*high, _mm256_srli_epi64::<32>(part));
-        }
+        let (Self { wrapped, high }, add) = (*self, |a, b| _mm256_add_epi64(a, b));
+        self.wrapped = [add(wrapped[0], product[0]), add(wrapped[1], product[1])];
+        self.high = [
+            add(high[0], _mm256_srli_epi64::<32>(product[0])),
+            add(high[1], _mm256_srli_epi64::<32>(product[1])),
+        ];
     }
 
     /// Returns the sum of the even lanes and that of the odd lanes.
@@ -168,24 +173,21 @@ fn sum_products<T, const N: usize>(
     multiply_step: impl Fn(&[T], &[Extension]) -> [Product; N],
 ) -> [Extension; N] {
     let mut totals = [Extension::ZERO; N];
-    for start in (0..values.len()).step_by(BLOCK_LENGTH) {
-        let end = values.len().min(start + BLOCK_LENGTH);
-        let (value_steps, last_values) = values[start..end].as_chunks::<STEP_LENGTH>();
-        let (weight_steps, last_weights) = weights[start..end].as_chunks::<STEP_LENGTH>();
+    for block in 0..values.len().div_ceil(BLOCK_LENGTH) {
+        let range = block * BLOCK_LENGTH..values.len().min((block + 1) * BLOCK_LENGTH);
+        let (value_steps, last_values) = values[range.clone()].as_chunks::<STEP_LENGTH>();
+        let (weight_steps, last_weights) = weights[range].as_chunks::<STEP_LENGTH>();
         let mut sums = [Sum { wrapped: [splat(0); 2], high: [splat(0); 2] }; N];
-        let mut add_step = |values: &[T], weights: &[Extension]| {
-            for (sum, product) in sums.iter_mut().zip(multiply_step(values, weights)) {
-                sum.add(product);
+        for step in 0..value_steps.len() {
+            let products = multiply_step(&value_steps[step], &weight_steps[step]);
+            for index in 0..N {
+                sums[index].add(products[index]);
             }
-        };
-        for (values, weights) in value_steps.iter().zip(weight_steps) {
-            add_step(values, weights);
         }
-        if !last_values.is_empty() {
-            add_step(last_values, last_weights);
-        }
-        for (total, sum) in totals.iter_mut().zip(sums) {
-            *total += sum.combine();
+        let products = multiply_step(last_values, last_weights);
+        for index in 0..N {
+            sums[index].add(products[index]);
+            totals[index] += sums[index].combine();
         }
     }
     totals
@@ -201,8 +203,9 @@ fn update(
 ) {
     let ((value_pairs, last_values), (operand_pairs, last_operands)) =
         (values.as_chunks_mut::<2>(), operands.as_chunks::<2>());
-    for (values, operands) in value_pairs.iter_mut().zip(operand_pairs) {
-        *values = cast(reduce(compute(load(values), load(operands))));
+    for index in 0..value_pairs.len().min(operand_pairs.len()) {
+        let result = compute(load(&value_pairs[index]), load(&operand_pairs[index]));
+        value_pairs[index] = cast(reduce(result));
     }
     if let ([value], &[operand]) = (last_values, last_operands) {
         *value =
@@ -262,12 +265,11 @@ fn pack_groups(mut words: &[Element], mut bytes: &mut [u8]) {
     let next_shifts: [__m256i; 2] = cast([61u64, 58, 55, 52, 49, 46, 43, 64]);
     while let Some(group) = words.first_chunk::<{ GROUP_WORD_COUNT + 1 }>() {
         for half in 0..2 {
-            let load =
-                |start: usize| pod_read_unaligned(bytemuck::cast_slice(&group[start..][..4]));
-            let own_bits = _mm256_srlv_epi64(load(4 * half), own_shifts[half]);
-            let next_bits = _mm256_sllv_epi64(load(4 * half + 1), next_shifts[half]);
-            let lanes: [u8; 32] = cast(_mm256_or_si256(own_bits, next_bits));
-            bytes[32 * half..][..32].copy_from_slice(&lanes);
+            let own_bits = _mm256_srlv_epi64(load(&group[4 * half..]), own_shifts[half]);
+            let next_bits = _mm256_sllv_epi64(load(&group[4 * half + 1..]), next_shifts[half]);
+            let lanes =
+                bytes[32 * half..].first_chunk_mut::<32>().expect("a further group follows");
+            *lanes = cast(_mm256_or_si256(own_bits, next_bits));
         }
         (words, bytes) = (&words[GROUP_WORD_COUNT..], &mut bytes[GROUP_BYTE_COUNT..]);
     }
@@ -280,14 +282,17 @@ fn unpack_groups(mut bytes: &[u8], mut words: &mut [Element]) -> bool {
     let previous_shifts: [__m256i; 2] = cast([64u64, 61, 58, 55, 52, 49, 46, 43]);
     let (modulus, mut invalid_lanes) = (cast([MODULUS; 4]), _mm256_setzero_si256());
     while words.len() > GROUP_WORD_COUNT {
-        let load = |start: usize| -> __m256i { pod_read_unaligned(&bytes[start..][..32]) };
+        let group = bytes.first_chunk::<64>().expect("a further group follows");
+        let load = |start: usize| -> __m256i {
+            cast(*group[start..].first_chunk::<32>().expect("32 bytes"))
+        };
         let previous_lanes = [_mm256_permute4x64_epi64::<0b10_01_00_00>(load(0)), load(24)];
         for half in 0..2 {
             let own_bits = _mm256_sllv_epi64(load(32 * half), own_shifts[half]);
             let previous_bits = _mm256_srlv_epi64(previous_lanes[half], previous_shifts[half]);
             let values = _mm256_and_si256(_mm256_or_si256(own_bits, previous_bits), modulus);
             invalid_lanes = _mm256_or_si256(invalid_lanes, _mm256_cmpeq_epi64(values, modulus));
-            words[4 * half..][..4].copy_from_slice(&cast::<_, [Element; 4]>(values));
+            words.as_chunks_mut::<4>().0[half] = cast(values);
         }
         (words, bytes) = (&mut words[GROUP_WORD_COUNT..], &bytes[GROUP_BYTE_COUNT..]);
     }
