@@ -42,16 +42,18 @@ static IS_COUNTRY_CODE: LazyLock<[[bool; 26]; 26]> = LazyLock::new(|| {
 
 /// Whether `code`, in upper case and without spaces, has the syntax of a BIC (ISO 9362) with an
 /// assigned country code, and is not a numbered word such as `CUSTOMER001`.
+#[inline]
 pub fn is_bic(code: &[u8]) -> bool {
     matches!(code.len(), BIC_INSTITUTION_LENGTH | 11)
-        && code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
-        && code[..6].iter().all(u8::is_ascii_uppercase)
         && is_country_code([code[4], code[5]])
+        && code[..4].iter().all(u8::is_ascii_uppercase)
+        && code[6..].iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
         && !is_numbered_word(code)
 }
 
+#[inline]
 pub(crate) fn is_country_code(code: [u8; 2]) -> bool {
-    code.iter().all(u8::is_ascii_uppercase)
+    matches!(code, [b'A'..=b'Z', b'A'..=b'Z'])
         && IS_COUNTRY_CODE[usize::from(code[0] - b'A')][usize::from(code[1] - b'A')]
 }
 
@@ -62,6 +64,17 @@ pub(crate) fn is_serial_number_prefix(code: &[u8]) -> bool {
 fn is_numbered_word(code: &[u8]) -> bool {
     matches!(code.split_first_chunk::<BIC_INSTITUTION_LENGTH>(), Some((prefix, number @ [_, ..]))
         if number.iter().all(u8::is_ascii_digit) && is_serial_number_prefix(prefix))
+}
+
+/// Whether a byte satisfies `predicate`. Without an early exit the loop is vectorized, which is faster for values
+/// as short as a party's.
+#[inline(always)]
+pub(crate) fn has_byte(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
+    let mut is_found = false;
+    for &byte in bytes {
+        is_found |= predicate(byte);
+    }
+    is_found
 }
 
 /// Whether `text` has only capitalized words, and a space inside one of the fields of a BIC.
@@ -83,7 +96,7 @@ pub(crate) fn is_written_as_name(text: &str) -> bool {
 
 /// UTF-8 text in upper case, without spaces, control characters or diacritics.
 pub(crate) struct NormalizedText {
-    bytes: SmallVec<[u8; 256]>,
+    bytes: SmallVec<[u8; 64]>,
     has_inner_space: bool,
 }
 
@@ -121,14 +134,32 @@ impl NormalizedText {
     }
 
     fn push_ascii(&mut self, text: &str) {
-        self.has_inner_space |= text.contains(' ');
-        let visible_bytes = text.bytes().filter(u8::is_ascii_graphic);
-        self.bytes.extend(visible_bytes.map(|byte| byte.to_ascii_uppercase()));
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(text.as_bytes());
+        self.bytes[start..].make_ascii_uppercase();
+        if has_byte(text.as_bytes(), |byte| !byte.is_ascii_graphic()) {
+            self.has_inner_space |= text.contains(' ');
+            self.retain_bytes(start, |byte| byte.is_ascii_graphic());
+        }
     }
 
     pub(crate) fn remove_punctuation(&self) -> Self {
-        let bytes = self.bytes.iter().copied().filter(|byte| !byte.is_ascii_punctuation());
-        Self { bytes: bytes.collect(), has_inner_space: self.has_inner_space }
+        let mut text =
+            Self { has_inner_space: self.has_inner_space, ..Self::from_bytes(&self.bytes) };
+        if has_byte(&self.bytes, |byte| !byte.is_ascii_alphanumeric()) {
+            text.retain_bytes(0, |byte| !byte.is_ascii_punctuation());
+        }
+        text
+    }
+
+    /// Removes the bytes from `start` on that fail `is_kept`.
+    fn retain_bytes(&mut self, start: usize, is_kept: impl Fn(u8) -> bool) {
+        let (bytes, mut length) = (&mut self.bytes[..], start);
+        for index in start..bytes.len() {
+            bytes[length] = bytes[index];
+            length += usize::from(is_kept(bytes[index]));
+        }
+        self.bytes.truncate(length);
     }
 
     pub(crate) fn is_bic(&self) -> bool {
@@ -147,7 +178,7 @@ impl NormalizedText {
     }
 
     pub(crate) fn has_digit(&self) -> bool {
-        self.bytes.iter().any(u8::is_ascii_digit)
+        has_byte(&self.bytes, |byte| byte.is_ascii_digit())
     }
 
     pub(crate) fn as_identifier(&self) -> &[u8] {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
 use arrayvec::{ArrayString, ArrayVec};
-use curlew_crypto::{Digest, Hasher};
+use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::normalization::has_byte;
 use crate::record::check_length;
 use crate::variants::{Rank, ValueKeys, derive_address_word_keys};
 use crate::{
@@ -317,14 +318,14 @@ fn hash_parties(values: &[Value], address_word_keys: Vec<ScreeningKey>) -> Diges
     keys.extend(address_word_keys.into_iter().map(|key| ("address_words", key)));
     keys.sort_unstable();
     keys.dedup();
-    let mut hasher = Hasher::new("payment/parties");
+    let mut bytes = Vec::with_capacity(32 * keys.len());
     for (field, key) in keys {
-        hasher.update([field.len() as u8]);
-        hasher.update(field);
-        hasher.update(key.bucket.to_le_bytes());
-        hasher.update(key.fingerprint.to_le_bytes());
+        bytes.push(field.len() as u8);
+        bytes.extend_from_slice(field.as_bytes());
+        bytes.extend_from_slice(&key.bucket.to_le_bytes());
+        bytes.extend_from_slice(&key.fingerprint.to_le_bytes());
     }
-    hasher.finish()
+    Digest::compute("payment/parties", bytes)
 }
 
 /// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
@@ -374,7 +375,7 @@ fn add_distinct_keys(
 
 /// Whether `text` is empty or stands for an absent value, as `N/A` and `NOTPROVIDED` do.
 pub fn is_placeholder(text: &str) -> bool {
-    if text.bytes().any(|byte| byte.is_ascii_digit()) {
+    if has_byte(text.as_bytes(), |byte| byte.is_ascii_digit()) {
         return false;
     }
     let letters = text.chars().filter(|character| character.is_alphanumeric());

@@ -45,7 +45,9 @@ impl PartyKeys {
     /// Derives the distinct keys of `text`, found in a field for `kind`.
     pub fn derive(text: &str, kind: PartyKind) -> Self {
         if let Some((exact_key, bank_key)) = identifiers::derive_plain_code_keys(text) {
-            let keys = [exact_key].into_iter().chain(bank_key).collect();
+            let mut keys = ArrayVec::new();
+            keys.push(exact_key);
+            keys.extend(bank_key);
             return Self { keys, exact_count: 1, kind, reduced_key: None, is_plain_code: true };
         }
         let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));

@@ -1,10 +1,10 @@
 //! Finds the identifiers inside a value by their structure and check digits, whatever surrounds them.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use foldhash::HashSet;
 use sha2::{Digest as _, Sha256};
 use smallvec::SmallVec;
 use unicode_normalization::char::is_combining_mark;
@@ -13,7 +13,7 @@ use super::identifiers::derive_bank_key;
 use super::party_keys::{Candidate, Rank};
 use super::tables::LOOKALIKES;
 use crate::ScreeningKey;
-use crate::normalization::{NormalizedText, is_country_code, is_serial_number_prefix};
+use crate::normalization::{NormalizedText, has_byte, is_country_code, is_serial_number_prefix};
 
 /// The countries by the length of their IBANs: those of the ISO 13616 registry, and those that issue
 /// IBANs without being in it, such as Iran.
@@ -103,13 +103,13 @@ pub(super) struct Embedded {
 }
 
 /// The letters and digits of a value.
-struct Scanner {
+struct Scanner<'a> {
     /// As written.
-    characters: SmallVec<[u8; 64]>,
+    characters: &'a [u8],
     /// In upper case.
-    code: SmallVec<[u8; 64]>,
+    code: &'a [u8],
     /// Whether a word starts or ends at each offset, the end of `code` included.
-    is_boundary: SmallVec<[bool; 64]>,
+    is_boundary: &'a [bool],
     /// The identifiers of [`Embedded::keys`].
     established: SmallVec<[Range<usize>; 2]>,
     result: Embedded,
@@ -122,7 +122,10 @@ impl Embedded {
         if text.len() <= BIC_LENGTH {
             return Self::default();
         }
-        let mut scanner = Scanner::new(text);
+        Scanner::scan_text(text, Self::find_all)
+    }
+
+    fn find_all(mut scanner: Scanner) -> Self {
         scanner.find_ibans();
         if scanner.code.len() >= MIN_WALLET_LENGTH {
             scanner.find_ethereum_addresses();
@@ -142,7 +145,10 @@ pub(super) fn derive_tail_keys(text: &str) -> Vec<ScreeningKey> {
     if text.len() < MIN_WALLET_LENGTH {
         return Vec::new();
     }
-    let mut scanner = Scanner::new(text);
+    Scanner::scan_text(text, list_tail_keys)
+}
+
+fn list_tail_keys(mut scanner: Scanner) -> Vec<ScreeningKey> {
     scanner.find_ibans();
     scanner.find_ethereum_addresses();
     scanner.find_bech32_addresses();
@@ -177,24 +183,24 @@ fn replace_lookalikes(text: &str) -> Cow<'_, str> {
     String::from_iter(words).into()
 }
 
-impl Scanner {
-    fn new(text: &str) -> Self {
-        let (characters, mut is_boundary) = match text.bytes().all(|it| it.is_ascii_alphanumeric())
-        {
-            true => (SmallVec::from_slice(text.as_bytes()), SmallVec::from_elem(false, text.len())),
-            false => Self::remove_separators(&replace_lookalikes(text)),
+impl Scanner<'_> {
+    /// Calls `scan` with the scanner of `text`.
+    #[inline(always)]
+    fn scan_text<T>(text: &str, scan: impl FnOnce(Scanner) -> T) -> T {
+        let (separated, mut is_boundary);
+        let characters = if has_byte(text.as_bytes(), |it| !it.is_ascii_alphanumeric()) {
+            (separated, is_boundary) = Self::remove_separators(&replace_lookalikes(text));
+            &separated[..]
+        } else {
+            is_boundary = SmallVec::from_elem(false, text.len());
+            text.as_bytes()
         };
         is_boundary.push(true);
         is_boundary[0] = true;
-        let mut code = SmallVec::from_slice(&characters);
+        let mut code = SmallVec::<[u8; 64]>::from_slice(characters);
         code.make_ascii_uppercase();
-        Self {
-            characters,
-            code,
-            is_boundary,
-            established: SmallVec::new(),
-            result: Embedded::default(),
-        }
+        let (established, result) = Default::default();
+        scan(Scanner { characters, code: &code, is_boundary: &is_boundary, established, result })
     }
 
     /// Returns the letters and digits of `text`, and whether each starts a word.
@@ -221,14 +227,20 @@ impl Scanner {
     }
 
     fn iter_windows(&self, length: usize) -> impl Iterator<Item = Range<usize>> + use<> {
-        (length..=self.code.len()).map(move |end| end - length..end)
+        (length..self.code.len() + 1).map(move |end| end - length..end)
     }
 
     fn list_words(&self, min_length: usize) -> SmallVec<[Range<usize>; 2]> {
-        let mut start = 0;
-        let ends = (1..=self.code.len()).filter(|&end| self.is_boundary[end]);
-        let words = ends.map(|end| std::mem::replace(&mut start, end)..end);
-        words.filter(|word| word.len() >= min_length).collect()
+        let (mut words, mut start) = (SmallVec::new(), 0);
+        for end in 1..self.is_boundary.len() {
+            if self.is_boundary[end] {
+                if end - start >= min_length {
+                    words.push(start..end);
+                }
+                start = end;
+            }
+        }
+        words
     }
 
     fn is_aligned(&self, range: &Range<usize>) -> bool {
@@ -390,7 +402,7 @@ impl Scanner {
         if self.code.len() == BIC_LENGTH {
             return;
         }
-        let is_whole_bic = crate::is_bic(&self.code);
+        let is_whole_bic = crate::is_bic(self.code);
         if is_whole_bic && self.code.ends_with(b"XXX") {
             return;
         }
@@ -450,9 +462,11 @@ impl Scanner {
 
 /// Whether `code` has the remainder 1 in ISO 7064 MOD 97-10, with its letters as the numbers 10 to 35.
 pub fn has_valid_check_digits<'a>(mut code: impl Iterator<Item = &'a u8>) -> bool {
-    let remainder = code.try_fold(0, |remainder, &byte| {
-        let value = char::from(byte).to_digit(36)?;
-        Some((remainder * if value < 10 { 10 } else { 100 } + value) % 97)
+    let remainder = code.try_fold(0u64, |remainder, &byte| {
+        let value = u64::from(char::from(byte).to_digit(36)?);
+        // A reduction for each character would take most of the time.
+        let remainder = if remainder >> 56 == 0 { remainder } else { remainder % 97 };
+        Some(remainder * if value < 10 { 10 } else { 100 } + value)
     });
-    remainder == Some(1)
+    remainder.is_some_and(|remainder| remainder % 97 == 1)
 }

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 
 use crate::ScreeningKey;
-use crate::normalization::{NormalizedText, is_bic, is_country_code};
+use crate::normalization::{NormalizedText, has_byte, is_bic, is_country_code};
 
-/// The words of the labels that precede identifiers, as in `Tax ID No.`.
+/// The words of the labels that precede identifiers, as in `Tax ID No.`, in alphabetical order.
 const LABEL_WORDS: [&str; 27] = [
     "A/C",
     "ABA",
@@ -64,7 +64,11 @@ pub fn is_identifier_label(word: &str) -> bool {
 /// Whether `text` is like `1.23457E+11`, as a spreadsheet or a program writes a long number after it
 /// has dropped digits. `1E12` may be a hexadecimal identifier.
 pub fn is_rounded_number(text: &str) -> bool {
-    let Some((mantissa, exponent)) = text.trim().split_once(['E', 'e']) else { return false };
+    let number =
+        Some(text.trim()).filter(|it| it.starts_with(|first: char| first.is_ascii_digit()));
+    let Some((mantissa, exponent)) = number.and_then(|it| it.split_once(['E', 'e'])) else {
+        return false;
+    };
     let is_mantissa = match mantissa.as_bytes() {
         [b'1'..=b'9'] => exponent.starts_with('+'),
         [b'1'..=b'9', b'.' | b',', fraction @ ..] => fraction.iter().all(u8::is_ascii_digit),
@@ -76,7 +80,8 @@ pub fn is_rounded_number(text: &str) -> bool {
 /// Returns `text` after its first label word and the separator.
 pub(super) fn remove_label_word(text: &str) -> Option<&str> {
     let initial = text.as_bytes().first()?.to_ascii_uppercase();
-    LABEL_WORDS.iter().filter(|label| label.as_bytes()[0] == initial).find_map(|label| {
+    let labels = &LABEL_WORDS[LABEL_WORDS.partition_point(|label| label.as_bytes()[0] < initial)..];
+    labels.iter().take_while(|label| label.as_bytes()[0] == initial).find_map(|label| {
         let (word, rest) = text.split_at_checked(label.len())?;
         if !word.eq_ignore_ascii_case(label) {
             return None;
@@ -114,16 +119,18 @@ pub(super) fn extract_labeled_code(text: &str) -> Option<NormalizedText> {
 }
 
 /// Returns the keys that every release gave `text`, if it is like most identifiers: capitals and digits,
-/// without a label, and too long for a BIC. They are its exact key and the bank of an IBAN.
+/// without a label, and either a BIC or too long for one. They are its exact key and the bank of an IBAN.
 pub(super) fn derive_plain_code_keys(text: &str) -> Option<(ScreeningKey, Option<ScreeningKey>)> {
     let code = text.as_bytes();
-    let is_plain_code = code.len() > TERMINAL_ADDRESS_LENGTH
-        && code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
-        && code.iter().any(u8::is_ascii_digit)
-        && !ATTACHED_LABELS.iter().chain(&NUMBER_LABELS).any(|label| text.starts_with(label));
+    let is_bic = is_bic(code);
+    let has_label = |label: &&str| label.as_bytes()[0] == code[0] && text.starts_with(label);
+    let is_plain_code = (is_bic || code.len() > TERMINAL_ADDRESS_LENGTH)
+        && !has_byte(code, |byte| !(byte.is_ascii_uppercase() | byte.is_ascii_digit()))
+        && has_byte(code, |byte| byte.is_ascii_digit())
+        && !ATTACHED_LABELS.iter().chain(&NUMBER_LABELS).any(has_label);
     is_plain_code.then(|| {
         let bank_key = has_iban_syntax(code).then(|| derive_bank_key(code)).flatten();
-        (ScreeningKey::from_normalized(code), bank_key)
+        (ScreeningKey::from_normalized(if is_bic { &code[..8] } else { code }), bank_key)
     })
 }
 
@@ -316,5 +323,17 @@ pub(super) fn derive_listed_keys(identifier: &str, keys: &mut Vec<ScreeningKey>)
     let code = code.unwrap_or_else(|| NormalizedText::new(identifier));
     if code.is_bic() && keys.contains(&ScreeningKey::from_normalized(code.as_identifier())) {
         keys.push(ScreeningKey::for_bank(&code.as_bytes()[..4], &code.as_bytes()[4..6]));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_label_is_removed() {
+        for label in LABEL_WORDS {
+            assert_eq!(remove_label_word(&format!("{label}: 12345")), Some("12345"), "{label}");
+        }
     }
 }

@@ -13,7 +13,7 @@ use super::identifiers::{
 };
 use super::names::{derive_reduced_key, derive_single_name_key, has_business_term};
 use super::remarks::{Start, insert_separators, iter_numbers, list_starts, list_trailing_names};
-use crate::normalization::NormalizedText;
+use crate::normalization::{NormalizedText, has_byte};
 use crate::{PartyKind, ScreeningKey, is_screened};
 
 /// How likely a reading of a value is the intended one, in descending order.
@@ -54,7 +54,7 @@ impl ValueKeys {
         // A comma precedes a given name, and no branch code.
         keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
         // Most identifiers are one word, which has no parts.
-        if !text.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        if has_byte(text.as_bytes(), |byte| !byte.is_ascii_alphanumeric()) {
             add_name_candidates(unified_text, &mut candidates);
             if let Some(separated_text) = insert_separators(text) {
                 add_name_candidates(&separated_text, &mut candidates);
@@ -102,7 +102,7 @@ pub fn derive_party_keys(text: &str) -> Vec<ScreeningKey> {
 
 fn derive_base_keys(text: &str, former_keys: Option<&PartyKeys>) -> SmallVec<[ScreeningKey; 6]> {
     if let Some(former) = former_keys.filter(|it| it.is_plain_code) {
-        return former.keys[..].into();
+        return SmallVec::from_slice(&former.keys);
     }
     let uppercase_text = text.to_ascii_uppercase();
     // A name's exact keys find a listed identifier too, and the reverse does not hold.

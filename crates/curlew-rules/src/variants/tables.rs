@@ -1,7 +1,9 @@
 //! The word tables in `data/`, and the letters that look alike.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
+
+use foldhash::{HashMap, HashSet};
 
 use crate::normalization::NormalizedText;
 
@@ -44,7 +46,7 @@ pub(super) struct Terms<T>(HashMap<Vec<u8>, (T, bool)>);
 impl<T: Copy> Terms<T> {
     /// Indexes every prefix of `terms`.
     fn new(terms: BTreeMap<Vec<u8>, T>) -> Self {
-        let mut prefixes = HashMap::new();
+        let mut prefixes = HashMap::default();
         for (term, value) in terms {
             for length in 0..=term.len() {
                 prefixes.entry(term[..length].to_vec()).or_insert((value, length == term.len()));
@@ -72,8 +74,8 @@ pub(super) struct Tables {
 
 pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
     let (mut forms, mut titles, mut prefixes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-    let (mut salutations, mut generic_words) = (BTreeMap::new(), HashSet::new());
-    let mut personal_names = HashSet::new();
+    let (mut salutations, mut generic_words) = (BTreeMap::new(), HashSet::default());
+    let mut personal_names = HashSet::default();
     for line in SOURCES.iter().flat_map(|source| source.lines()) {
         let (class, terms) = line.split_once(':').expect("a table line has a class");
         let terms = (terms.split('|'))

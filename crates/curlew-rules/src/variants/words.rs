@@ -20,9 +20,9 @@ const MAX_GENERIC_WORD_COUNT: usize = 3;
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Words {
     /// The words in UTF-8, without separators.
-    bytes: SmallVec<[u8; 128]>,
+    bytes: SmallVec<[u8; 48]>,
     /// The offset in `bytes` at which each word ends.
-    ends: SmallVec<[usize; 12]>,
+    ends: SmallVec<[usize; 7]>,
 }
 
 /// The indices of the words of a legal form, and its family.
@@ -31,7 +31,8 @@ pub(super) type LegalForm = (Range<usize>, Family);
 fn is_separator(character: char) -> bool {
     let is_inside_word =
         matches!(character, '\'' | '’' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{feff}');
-    !(character.is_alphanumeric() || is_inside_word || is_combining_mark(character))
+    let is_mark = || !character.is_ascii() && is_combining_mark(character);
+    !(character.is_alphanumeric() || is_inside_word || is_mark())
 }
 
 impl Words {
