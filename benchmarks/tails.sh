@@ -4,6 +4,7 @@
 # second 2. Prints the p99 of each second, and `settled_p99`, the median of those in the second half. The faults:
 #   none        a healthy network
 #   busy:N      each firm is paused at random for 5 to 200 ms, N% of the time
+#   stolen      the same for 5 to 50 ms, 30% of the time
 #   throttled   one firm runs 20% of the time
 #   mixed       that, another firm is killed, and an auditor withholds its acknowledgements (with `--features byzantine`)
 #   killed      3 firms are killed together
@@ -36,6 +37,7 @@ begin_fault() {
     case $1 in
         none) ;;
         busy:*) run_quietly "${pause[@]}" --busy-hosts "${1#busy:}" ;;
+        stolen) run_quietly "${pause[@]}" --busy-hosts 30 --max-pause-ms 50 ;;
         throttled) run_quietly "${pause[@]}" --throttle f04 ;;
         mixed) echo -n withheld-acknowledgements > "$liar_file"; signal_firms KILL f08; begin_fault throttled; rm "$liar_file" ;;
         killed) signal_firms KILL 'f0[269]' ;;

@@ -22,6 +22,7 @@ pub mod byzantine;
 mod deals;
 mod disk;
 mod encrypted_answers;
+mod host_delays;
 mod job_queue;
 mod ledger_events;
 mod maintenance;
@@ -107,6 +108,7 @@ pub struct Auditor {
     maintenance: MaintenanceLink,
     disk: DiskReporter,
     commit_timer: store_writer::CommitTimer,
+    delay_meter: host_delays::DelayMeter,
     batch_lookup: pruning::BatchLookup,
     statistics: AuditorStatistics,
 }
@@ -143,6 +145,7 @@ impl Auditor {
             maintenance: MaintenanceLink::default(),
             disk: DiskReporter::default(),
             commit_timer: store_writer::CommitTimer::default(),
+            delay_meter: host_delays::DelayMeter::default(),
             batch_lookup: pruning::BatchLookup::default(),
             statistics: AuditorStatistics::default(),
         };
@@ -189,7 +192,8 @@ impl Auditor {
         if let NodeId::Ledger(firm) = peer {
             self.follower.handle_connection(firm, is_connected, &mut self.outbox);
             if is_connected {
-                self.outbox.send(peer, &Message::Heartbeat { height: self.height });
+                let (height, delays) = (self.height, Default::default());
+                self.outbox.send(peer, &Message::Heartbeat { height, delays });
             }
         } else if let NodeId::Auditor(auditor) = peer {
             self.maintenance.set_connection(auditor, is_connected);
@@ -296,6 +300,7 @@ impl Auditor {
 
     /// Sends what is due. Call it after each round of input, and at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.delay_meter.start_round(now_ms);
         self.follower.set_idle(!self.awaits_block());
         self.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms);
@@ -324,6 +329,7 @@ impl Auditor {
         if let Some(due) = self.schedule.poll_report(now, is_evaluated) {
             self.send_reports(now_ms, &due);
         }
+        self.start_delay_measurements(now_ms);
     }
 
     /// Whether the next block may order a deal that has arrived, or accept a held share.
@@ -349,7 +355,11 @@ impl Auditor {
     pub fn poll_timeout(&self) -> u64 {
         let is_idle = self.batches.is_empty() && self.follower.is_quiescent();
         let tick_due_ms = if is_idle { u64::MAX } else { self.tick_due_ms };
-        let due_times = [self.schedule.get_due_time(), self.follower.poll_block_timeout()];
+        let due_times = [
+            self.schedule.get_due_time(),
+            self.follower.poll_block_timeout(),
+            self.delay_meter.wake_ms,
+        ];
         due_times.into_iter().flatten().fold(tick_due_ms.min(self.heartbeat_due_ms), u64::min)
     }
 

@@ -23,7 +23,9 @@ impl Auditor {
             if self.is_disk_stalled(now_ms) {
                 return;
             }
-            let frame = Message::Heartbeat { height: self.height }.to_frame();
+            let delays = self.delay_meter.take_delays(now_ms);
+            self.delay_meter.is_probe_due = self.is_suspended && self.disk.may_acknowledge();
+            let frame = Message::Heartbeat { height: self.height, delays }.to_frame();
             for firm in self.network.firms() {
                 self.outbox.send_frame(NodeId::Ledger(firm), frame.clone());
             }

@@ -24,6 +24,8 @@ pub(crate) struct BatchGroup {
     batches: BTreeSet<u64>,
     due_ms: Option<u64>,
     delay_ms: u64,
+    /// Replaces the linger that `delay_ms` gives.
+    linger_ms: Option<u64>,
 }
 
 impl BatchGroup {
@@ -38,6 +40,12 @@ impl BatchGroup {
         self.delay_ms = self.delay_ms.max(delay_ms);
     }
 
+    /// Inserts a batch that may wait for only `linger_ms`.
+    pub(crate) fn insert_urgent(&mut self, batch: u64, linger_ms: u64) {
+        self.insert(batch);
+        self.linger_ms = Some(linger_ms);
+    }
+
     /// Removes and returns the batches if the group is complete or due, and otherwise none.
     pub(crate) fn poll_batches(
         &mut self,
@@ -47,7 +55,9 @@ impl BatchGroup {
         if self.batches.is_empty() {
             return BTreeSet::new();
         }
-        let due_ms = *self.due_ms.get_or_insert(now.time_ms + get_linger_ms(self.delay_ms));
+        let due_ms = *self
+            .due_ms
+            .get_or_insert(now.time_ms + self.linger_ms.unwrap_or(get_linger_ms(self.delay_ms)));
         if now.time_ms < due_ms && !is_complete(&self.batches) {
             return BTreeSet::new();
         }

@@ -41,6 +41,8 @@ pub struct StoreRequest {
     recorded_finding: Option<DiskFinding>,
     /// The jobs that wait for a durable counter that covers their staged rows.
     staged_jobs: Vec<JobId>,
+    /// Whether to commit in any case, so that the auditor can time the disk.
+    is_probe: bool,
 }
 
 /// A result of the [`StoreWriter`] for the auditor.
@@ -82,11 +84,19 @@ impl Auditor {
         let blocks = std::mem::take(&mut self.maintenance.blocks);
         let staged_jobs = std::mem::take(&mut self.maintenance.staged_jobs);
         let recorded_finding = self.disk.recorded.take();
+        let is_probe = std::mem::take(&mut self.delay_meter.is_probe_due);
         let is_empty = commands.is_empty()
+            && !is_probe
             && blocks.is_empty()
             && staged_jobs.is_empty()
             && recorded_finding.is_none();
-        (!is_empty).then_some(StoreRequest { commands, blocks, recorded_finding, staged_jobs })
+        (!is_empty).then_some(StoreRequest {
+            commands,
+            blocks,
+            recorded_finding,
+            staged_jobs,
+            is_probe,
+        })
     }
 
     /// Handles a result of the [`StoreWriter`].
@@ -95,6 +105,7 @@ impl Auditor {
             StoreCompletion::Committed(batches, counter) => {
                 self.commit_timer.pending_put_count -= batches.len();
                 self.commit_timer.start_ms = None;
+                self.delay_meter.has_committed = true;
                 self.handle_disk_counter(counter);
                 batches.into_iter().for_each(|batch| self.handle_stored(batch));
             }
@@ -154,6 +165,9 @@ impl<S: Store> StoreWriter<S> {
                 StoreCommand::Archive(record) => self.store.archive_batch(batch, &record)?,
                 StoreCommand::Remove => self.store.remove_batch(batch)?,
             }
+        }
+        if request.is_probe {
+            self.store.request_counter_advance();
         }
         self.job_inputs.extend(request.blocks.into_iter().map(MaintenanceInput::Block));
         self.staged_jobs.extend(request.staged_jobs);

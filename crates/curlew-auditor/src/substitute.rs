@@ -14,6 +14,9 @@ use curlew_rules::MemberId;
 use crate::Auditor;
 use crate::shares::ShareSet;
 
+/// How long an attestation waits for others. The witnesses notify all gateways of a late holder together.
+const ATTESTATION_LINGER_MS: u64 = 3;
+
 /// A substitute's work on one batch.
 #[derive(Default)]
 pub(crate) struct Substitution {
@@ -50,7 +53,7 @@ impl Auditor {
             let verified = seats.iter().filter(|&(index, _)| header.indices.contains(index));
             verified.for_each(|(index, seat)| attestation.seats.insert(index, seat));
             self.statistics.attested_share_count += header.indices.len() as u64;
-            self.schedule.attested.insert(deal.batch);
+            self.schedule.attested.insert_urgent(deal.batch, ATTESTATION_LINGER_MS);
         }
     }
 

@@ -189,6 +189,12 @@ impl Handle {
         }
     }
 
+    /// Returns the [`Peer::id`](crate::Peer::id)s of the nodes whose proposals or probes are late.
+    pub fn list_slow_leaders(&self) -> Vec<u16> {
+        let state = self.node.scheduler.lock();
+        state.list_slow_leaders().map(|index| state.committee.peers[index].id).collect()
+    }
+
     /// Returns the node's metrics in the OpenMetrics text format, which ends with `# EOF`.
     /// `runtime_outbound_bandwidth_total` counts the bytes sent to other ledger nodes.
     pub fn encode_metrics(&self) -> String {

@@ -97,6 +97,12 @@ pub trait StateMachine: Send + 'static {
         Duration::ZERO
     }
 
+    /// Returns the [`Peer::id`]s of at most f leaders whose views are nullified at once. It must follow from
+    /// the replicated state.
+    fn list_skipped_leaders(&self) -> Vec<u16> {
+        Vec::new()
+    }
+
     /// Returns the first height that every node must hold. No node repairs or backfills an earlier
     /// block, and [`Handle::prune`](crate::Handle::prune) may delete it.
     fn get_floor_height(&self) -> u64 {

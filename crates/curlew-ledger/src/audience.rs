@@ -13,7 +13,7 @@ use curlew_messages::{LaneDraws, Network};
 use parking_lot::RwLock;
 
 use crate::Ledger;
-use crate::suspension::Observers;
+use crate::suspension::{Observers, Slowness};
 
 /// An auditor without work receives one block in each such interval of ledger time.
 const IDLE_INTERVAL_MS: u64 = 1000;
@@ -25,6 +25,7 @@ pub(crate) struct Audience {
     pub(crate) height: u64,
     pub(crate) network: Arc<Network>,
     pub(crate) observers: Arc<Observers>,
+    pub(crate) slowness: Arc<Slowness>,
     /// The auditors of the block's lanes.
     drawn: BTreeSet<AuditorId>,
     /// By auditor, the latest earlier block that concerns it.
@@ -129,8 +130,16 @@ impl AudienceBuilder {
             .map(|(&previous, &is_concerned)| if is_concerned { height } else { previous })
             .collect();
         let (network, observers) = (network.clone(), state.suspensions.observers.clone());
-        let audience =
-            Audience { height, network, observers, drawn, previous_heights, latest_heights };
+        let slowness = state.suspensions.slowness.clone();
+        let audience = Audience {
+            height,
+            network,
+            observers,
+            slowness,
+            drawn,
+            previous_heights,
+            latest_heights,
+        };
         self.audiences.add_audience(audience);
     }
 }

@@ -5,6 +5,7 @@ use curlew_messages::Network;
 use curlew_messages::activation::Activation;
 use curlew_messages::block::Event;
 use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
+use curlew_messages::lateness::SlowNodes;
 use curlew_messages::liveness::LivenessReport;
 use curlew_messages::maintenance::Proposal;
 use curlew_messages::witness::Seal;
@@ -24,6 +25,7 @@ pub(crate) struct DispatchedEntries {
     /// Each with the index of its entry.
     pub(crate) submissions: Vec<(u32, Submission)>,
     pub(crate) liveness_reports: Vec<LivenessReport>,
+    pub(crate) lateness_reports: Vec<LivenessReport<SlowNodes>>,
     pub(crate) activations: Vec<(u8, Activation)>,
     pub(crate) reported: ReportedBatches,
     pub(crate) maintenance: MaintenanceEntries,
@@ -103,6 +105,7 @@ impl Ledger {
             }
             EntryBody::DiskReport(report) => maintenance.disk_reports.push(report),
             EntryBody::Liveness(report) => output.liveness_reports.push(report),
+            EntryBody::Lateness(report) => output.lateness_reports.push(report),
             EntryBody::Post(post) => maintenance.posts.push(post),
             EntryBody::ApprovalRequest(request) => match &request.proposal {
                 _ if !protocol.has_approval_requests => {}

@@ -52,7 +52,8 @@ impl Ledger {
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
         self.advance_maintenance(entries.maintenance, &mut events);
-        let State { segments, maintenance, now, .. } = &mut self.state;
+        let State { segments, maintenance, suspensions, now, .. } = &mut self.state;
+        suspensions.advance_slowness(&self.network, entries.lateness_reports, *now);
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
         for (version, activation) in entries.activations {
             self.apply_activation(version, activation, &mut events);

@@ -1,10 +1,11 @@
 //! Which auditors are left out of new draws, and when they return.
 //!
-//! Three things suspend an auditor, and no single member can cause any of them: `2f + 1` ledger nodes
-//! that miss its heartbeats, missing acknowledgements for more than a third of the members, and a vote
+//! Four things suspend an auditor, and no single member can cause any of them: `2f + 1` ledger nodes
+//! that miss its heartbeats or find it [slow](slowness), missing acknowledgements for more than a third of the members, and a vote
 //! that contradicts a verdict.
 
 mod observers;
+mod slowness;
 #[path = "compat/v1/suspension.rs"]
 pub(crate) mod version_1;
 
@@ -13,18 +14,26 @@ use std::sync::Arc;
 
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::Network;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, MAX_AUDITOR_COUNT};
 use curlew_messages::liveness::{Condition, Findings, LivenessReport};
 use curlew_messages::roster::Status;
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::observers::Observers;
+pub(crate) use self::slowness::Slowness;
 use crate::Instant;
 
 /// The first penalty; each further one doubles it, up to [`MAX_PENALTY_MS`].
 const MIN_PENALTY_MS: u64 = 10_000;
 const MAX_PENALTY_MS: u64 = 600_000;
+
+/// Returns the penalty that follows one of `previous_ms`, which ended at `previous_end_ms`.
+fn compute_penalty_ms(previous_ms: u64, previous_end_ms: u64, now: Instant) -> u64 {
+    let is_repeated = now.time_ms < previous_end_ms + MAX_PENALTY_MS;
+    let doubled_ms = if is_repeated { 2 * previous_ms } else { 0 };
+    doubled_ms.clamp(MIN_PENALTY_MS, MAX_PENALTY_MS)
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct AuditorState {
@@ -56,9 +65,7 @@ impl AuditorState {
         if self.is_retired || self.is_penalized {
             return;
         }
-        let is_repeated = now.time_ms < self.penalty_end_ms + MAX_PENALTY_MS;
-        let doubled_ms = if is_repeated { 2 * self.penalty_ms } else { 0 };
-        self.penalty_ms = doubled_ms.clamp(MIN_PENALTY_MS, MAX_PENALTY_MS);
+        self.penalty_ms = compute_penalty_ms(self.penalty_ms, self.penalty_end_ms, now);
         self.penalty_end_ms = now.time_ms + self.penalty_ms;
         (self.is_penalized, self.penalty_due_ms) = (true, None);
         self.unserved_members.clear();
@@ -72,6 +79,8 @@ pub(crate) struct Suspensions {
     /// The source of the other fields while the blocks can be those of release 0.1.0.
     #[serde(with = "curlew_messages::codec::since_v3")]
     version_1: Option<version_1::Suspensions>,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(crate) slowness: Arc<Slowness>,
 }
 
 impl Suspensions {
@@ -83,7 +92,8 @@ impl Suspensions {
         let auditors = (0..).map(AuditorId).zip(&states);
         let conditions = auditors.filter_map(|(id, state)| Some((id, state.condition?))).collect();
         let initial = Findings { auditor_count: states.len() as u16, conditions };
-        Self { states, observers: Observers::new(initial).into(), version_1: None }
+        let observers = Observers::new(initial).into();
+        Self { states, observers, version_1: None, slowness: Arc::default() }
     }
 
     /// Forgets retired auditors. A new one is silent until the ledger nodes report its heartbeats, so
@@ -110,7 +120,8 @@ impl Suspensions {
         now: Instant,
     ) {
         let mut has_new_report = false;
-        for report in reports {
+        for mut report in reports {
+            report.findings.conditions.retain(|id, _| usize::from(id.0) < MAX_AUDITOR_COUNT);
             has_new_report |= Arc::make_mut(&mut self.observers).add_report(report, now.height);
         }
         if has_new_report {
@@ -124,6 +135,7 @@ impl Suspensions {
         }
     }
 
+    /// Whether `auditor` is suspended for more than being slow, which affects only new draws.
     pub(crate) fn is_suspended(&self, auditor: AuditorId) -> bool {
         self.states[usize::from(auditor.0)].is_suspended()
     }
@@ -140,7 +152,10 @@ impl Suspensions {
     }
 
     pub(crate) fn list_suspended(&self) -> Vec<AuditorId> {
-        self.list_auditors(AuditorState::is_suspended)
+        let auditors = (0..self.states.len() as u16).map(AuditorId);
+        auditors
+            .filter(|&it| self.is_suspended(it) || self.slowness.auditors.contains(it))
+            .collect()
     }
 
     /// Returns the auditors that are down, and those that lag or have only just become unreachable.
@@ -225,7 +240,8 @@ impl Suspensions {
     }
 }
 
-fn is_sufficient_evidence(network: &Network, unserved_member_count: usize) -> bool {
+/// Whether `member_count` members are enough to accuse an auditor.
+pub(crate) fn is_sufficient_evidence(network: &Network, member_count: usize) -> bool {
     let active_members = network.member_records().filter(|(_, it)| it.status == Status::Active);
-    unserved_member_count > (active_members.count() / 3).max(1)
+    member_count > (active_members.count() / 3).max(1)
 }

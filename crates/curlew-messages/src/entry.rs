@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::activation::Activation;
 use crate::block::PolicyId;
 use crate::history_query::HistoryReport;
+use crate::lateness::SlowNodes;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::{ClockReading, TimeAttestation};
 use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
@@ -214,6 +215,9 @@ pub enum EntryBody {
     /// From a ledger node: seals its vote receipts.
     #[tag(21, V4)]
     VoteSeal(Seal),
+    /// From a ledger node.
+    #[tag(65, V4)]
+    Lateness(LivenessReport<SlowNodes>),
 }
 
 impl EntryBody {
@@ -232,6 +236,7 @@ impl EntryBody {
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::HistoryReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
+            Self::Lateness(report) => NodeId::Ledger(report.firm),
             Self::ActivationV3(activation) | Self::Activation(_, activation) => {
                 NodeId::Ledger(activation.firm)
             }
@@ -339,6 +344,7 @@ impl Entry {
             }
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
+            EntryBody::Lateness(report) => network.get_running_ledger_key(report.firm),
             body => match body.author() {
                 NodeId::Ledger(firm) if network.protocol().keeps_ledger_key_until_epoch => {
                     network.get_serving_ledger_key(firm)

@@ -22,6 +22,7 @@ pub mod firm_counts;
 pub mod genesis;
 pub mod history_query;
 mod index_set;
+pub mod lateness;
 pub mod liveness;
 pub mod maintenance;
 pub mod message;

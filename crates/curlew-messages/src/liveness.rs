@@ -46,14 +46,14 @@ impl Findings {
 
 /// A ledger node's entry, which replaces its earlier findings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LivenessReport {
+pub struct LivenessReport<F = Findings> {
     /// The node's firm.
     pub firm: FirmId,
     /// The node's latest block. It must exceed that of the node's previous report, so a replay has no
     /// effect.
     pub height: u64,
     /// The content.
-    pub findings: Findings,
+    pub findings: F,
 }
 
 /// Returns the ledger nodes whose findings count, which are those of the running epoch, with their keys.

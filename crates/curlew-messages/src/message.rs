@@ -67,6 +67,8 @@ pub enum Message<'a> {
     Heartbeat {
         /// The last block that the auditor has processed.
         height: u64,
+        /// How slow its host is.
+        delays: crate::lateness::HostDelays,
     },
     /// From a ledger node: the reply to [`Self::GetPolicy`].
     #[tag(8)]

@@ -146,6 +146,8 @@ define_protocol_config! {
 
     // Auditors and firms.
 
+    /// Slow auditors are suspended only while this many firms stay eligible.
+    min_firm_count_without_slow_auditors: usize = 10;
     /// A removal keeps 10 firms, and an unforced loss keeps active auditors in 9.
     guards_firm_counts: bool = false, V4 => true;
     /// A motion can name a joiner that is already admitted, and withdraw a pending key rotation.

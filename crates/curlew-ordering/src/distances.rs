@@ -40,13 +40,16 @@ impl Distances {
         self.quorum_delay
     }
 
-    /// Returns the delay to the node at `index`, which that node can inflate.
-    pub fn get_delay(&self, index: usize) -> Duration {
-        self.delays.get(index).copied().unwrap_or_default()
+    /// Returns the round trip that a quorum's latest probes have not exceeded, with any queueing.
+    pub fn get_latest_quorum_round_trip(&self, leaders: &LeaderSchedule) -> Duration {
+        let latest = self.round_trips.iter().map(|it| it.front().copied().unwrap_or_default());
+        let mut sorted = Vec::from_iter(latest);
+        sorted.sort_unstable();
+        sorted.get(leaders.quorum() - 1).copied().unwrap_or_default().max(2 * self.quorum_delay)
     }
 
-    /// Returns the delay to the node at `index`, up to [`Self::quorum_delay`].
+    /// Returns the delay to the node at `index`, up to [`Self::quorum_delay`], since that node can inflate it.
     pub fn get_bounded_delay(&self, index: usize) -> Duration {
-        self.get_delay(index).min(self.quorum_delay)
+        self.delays.get(index).copied().unwrap_or_default().min(self.quorum_delay)
     }
 }

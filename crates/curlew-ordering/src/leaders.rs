@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use crate::ViewStep;
+
 /// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
-pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
+const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// The order in which the nodes of one epoch lead.
 pub struct LeaderSchedule {
@@ -21,9 +23,14 @@ impl LeaderSchedule {
         self.node_indices.len()
     }
 
+    /// The number of nodes that may be faulty.
+    pub fn fault_tolerance(&self) -> usize {
+        curlew_beacon::get_fault_tolerance(self.node_count())
+    }
+
     /// The number of votes in a certificate.
     pub fn quorum(&self) -> usize {
-        self.node_count() - curlew_beacon::get_fault_tolerance(self.node_count())
+        self.node_count() - self.fault_tolerance()
     }
 
     /// Leaders rotate every view, so a censor delays an entry by one view. Simplex's elector must agree.
@@ -55,5 +62,13 @@ impl ViewTimeouts {
         let leader = min_block_interval + LEADER_TIMEOUT;
         let certification = leader + LEADER_TIMEOUT;
         Self { leader, certification, inactivity: certification + Duration::from_millis(10) }
+    }
+
+    /// Returns the timeout of `step`.
+    pub fn get_timeout(&self, step: ViewStep) -> Duration {
+        match step {
+            ViewStep::Proposal => self.leader,
+            ViewStep::Certification => self.certification,
+        }
     }
 }

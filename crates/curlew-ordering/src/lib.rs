@@ -5,6 +5,7 @@
 //! simulator drives one for each node with a model of Simplex's votes.
 
 mod distances;
+mod leader_monitor;
 mod leaders;
 mod mempool;
 mod pacer;
@@ -19,7 +20,7 @@ pub use self::mempool::{Entry, Mempool, SelectedEntry};
 pub use self::pacer::Pacer;
 pub use self::quotas::{QUOTA_BURST_BYTES, StorageQuotas};
 pub use self::references::References;
-pub use self::scheduler::{Actions, ELAPSED_TOLERANCE, Forward, Recipient, Scheduler};
+pub use self::scheduler::{Actions, ELAPSED_TOLERANCE, Forward, Recipient, Scheduler, ViewStep};
 
 /// The largest entry.
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;

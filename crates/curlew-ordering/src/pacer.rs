@@ -29,11 +29,11 @@ pub struct Pacer {
     min_interval: Duration,
     node_count: u64,
     view: u64,
-    view_entered_at: Instant,
+    pub(crate) view_entered_at: Instant,
     /// The latest view with a proposal, and when its leader sent it.
     proposal: (u64, Instant),
     earliest_due_at: Instant,
-    finalized_view: u64,
+    pub(crate) finalized_view: u64,
     /// The views for which some node has asked for a block.
     demanded_views: BTreeSet<u64>,
     slowdown: u32,
@@ -167,9 +167,14 @@ impl Pacer {
         (self.proposal.1 + interval).max(self.earliest_due_at)
     }
 
-    /// The factor by which failed views have lengthened the timeouts.
-    pub(crate) fn slowdown(&self) -> u32 {
-        self.slowdown
+    /// Returns when the latest proposal was sent.
+    pub(crate) fn get_proposal_time(&self) -> Instant {
+        self.proposal.1
+    }
+
+    /// Whether failed views or large blocks have lengthened the timeouts.
+    pub(crate) fn has_lengthened_timeouts(&self) -> bool {
+        self.slowdown > 1 || self.recent_block_bytes >= BLOCK_BYTES_PER_SLOWDOWN
     }
 
     /// Returns how many times slower than real time Simplex's clock runs at `now`, or `None` while it

@@ -1,5 +1,7 @@
 //! The state machine that combines the mempool and the pacer.
 
+mod expiry;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,8 +10,10 @@ use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
+use self::expiry::ViewExpiry;
+pub use self::expiry::ViewStep;
 use crate::distances::Distances;
-use crate::leaders::LEADER_TIMEOUT;
+use crate::leader_monitor::LeaderMonitor;
 use crate::{
     Entry, EntrySource, LeaderSchedule, MAX_BLOCK_ENTRIES, MAX_ELAPSED_MS, Mempool, Pacer,
     References, SelectedEntry, SubmitError,
@@ -50,8 +54,8 @@ pub enum Recipient {
 pub struct Actions {
     /// How many times slower than real time Simplex's clock runs from now on; `None` pauses it.
     pub clock_slowdown: Option<u32>,
-    /// Whether to expire the leader timeout of the current view.
-    pub skips_leader: bool,
+    /// The step of the current view whose timeout to expire.
+    pub expired_step: Option<ViewStep>,
     /// The messages to send.
     pub forwards: Vec<(Recipient, Forward)>,
     /// When to poll again if no input arrives.
@@ -76,8 +80,8 @@ pub struct Scheduler<C> {
     next_forward_at: Instant,
     /// The latest epoch and view for which a demand was sent, and whether to every node.
     announced: (u64, u64, bool),
-    /// The latest epoch and view whose leader timeout was expired early.
-    skipped: (u64, u64),
+    monitor: LeaderMonitor,
+    expiry: ViewExpiry,
 }
 
 impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
@@ -95,7 +99,8 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
             is_forward_scheduled: false,
             next_forward_at: now,
             announced: (0, 0, false),
-            skipped: (0, 0),
+            monitor: LeaderMonitor::default(),
+            expiry: ViewExpiry::default(),
         }
     }
 
@@ -106,7 +111,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     /// Restarts the views for the epoch of `committee`.
     pub fn enter_epoch(&mut self, committee: Arc<C>, now: Instant) {
         (self.committee, self.is_voting) = (committee, false);
-        self.distances = Distances::default();
+        (self.distances, self.monitor, self.expiry) = Default::default();
         self.mempool.enter_epoch();
         self.mempool.quotas.enter_epoch(self.leaders().node_count());
         self.pacer.enter_epoch(self.leaders().node_count(), now);
@@ -120,11 +125,17 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         source: Option<EntrySource>,
         now: Instant,
     ) -> Result<bool, SubmitError> {
-        let is_scheduled = match source.is_some_and(|source| source.is_broadcast) {
-            true => self.mempool.has_waiting_entries(),
-            false => self.is_forward_scheduled,
+        let broadcaster = source.filter(|source| source.is_broadcast).map(|source| source.client);
+        let is_scheduled = match broadcaster {
+            Some(_) => self.mempool.has_waiting_entries(),
+            None => self.is_forward_scheduled,
         };
-        self.mempool.submit(entry, source, now).map(|()| !is_scheduled)
+        self.mempool.submit(entry, source, now)?;
+        // A member and the auditors of f firms are one too few.
+        let required_count = self.leaders().fault_tolerance() + 2;
+        let is_newly_busy =
+            broadcaster.is_some_and(|it| self.monitor.record_client(it, required_count, now));
+        Ok(!is_scheduled || is_newly_busy)
     }
 
     /// Handles a [`Forward`] of this epoch from the node with the index `origin`.
@@ -166,6 +177,10 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         byte_count: usize,
         now: Instant,
     ) {
+        if view >= self.pacer.get_next_view() {
+            let index = self.leaders().get_leader_index(view);
+            self.monitor.record_proposal(index, self.compute_lateness(view, now));
+        }
         self.mempool.handle_proposal(view, entry_digests);
         // The block interval counts from the sending, so that distance does not lengthen it.
         self.pacer.handle_proposal(view, now - self.get_proposal_delay(view));
@@ -174,6 +189,13 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
 
     /// Handles the certificate that skips `view`.
     pub fn handle_nullification(&mut self, view: u64, now: Instant) {
+        if view == self.pacer.get_view() && !self.is_skipped(view) {
+            if let Some(lateness) = self.compute_lateness(view, now) {
+                let index = self.leaders().get_leader_index(view);
+                self.monitor.record_lateness(index, lateness);
+            }
+            self.monitor.record_outcome(false);
+        }
         self.mempool.handle_nullification(view);
         self.pacer.enter_view(view + 1, now);
     }
@@ -182,6 +204,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     pub fn handle_finalization(&mut self, view: u64, now: Instant) {
         self.pacer.handle_proposal(view, now);
         self.pacer.handle_finalization(view, now);
+        self.monitor.record_outcome(true);
     }
 
     /// Handles the start of the execution of the block of `epoch` and `view`.
@@ -207,19 +230,13 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     pub fn record_round_trip(&mut self, index: usize, duration: Duration) {
         self.distances.record_round_trip(C::as_ref(&self.committee), index, duration);
         self.pacer.round_trip = 2 * self.distances.quorum_delay();
+        let reference = self.distances.get_latest_quorum_round_trip(self.leaders());
+        self.monitor.record_sample(index, duration, reference);
     }
 
     /// Returns how long the proposal of `view` takes to reach this node.
     fn get_proposal_delay(&self, view: u64) -> Duration {
         self.distances.get_bounded_delay(self.leaders().get_leader_index(view))
-    }
-
-    /// Whether the leader of the current view is so much farther away than a quorum that its proposal
-    /// would arrive after the timeout. That holds for at most f nodes.
-    fn is_leader_too_distant(&self) -> bool {
-        let delay =
-            self.distances.get_delay(self.leaders().get_leader_index(self.pacer.get_view()));
-        delay > self.distances.quorum_delay() + LEADER_TIMEOUT * self.pacer.slowdown()
     }
 
     /// Forwards entries to the next leader, demands an overdue block, and sets the rate of Simplex's
@@ -233,12 +250,8 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
             return actions;
         }
         let (epoch, is_leader) = (self.leaders().epoch, self.is_leader(view));
-        if view == self.pacer.get_view()
-            && self.is_leader_too_distant()
-            && self.skipped < (epoch, view)
-        {
-            (self.skipped, actions.skips_leader) = ((epoch, view), true);
-        }
+        let (expired_step, expiry_at) = self.poll_expiry(now);
+        actions.expired_step = expired_step;
 
         let leader = Recipient::Node(self.leaders().get_leader_index(view));
         let has_waiting_entries = self.mempool.has_waiting_entries();
@@ -270,7 +283,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         }
 
         let forward_at = has_waiting_entries.then_some(self.next_forward_at);
-        let wake_times = [clock_change_at, forward_at, Some(announce_at)];
+        let wake_times = [clock_change_at, forward_at, Some(announce_at), expiry_at];
         actions.wake_time = wake_times.into_iter().flatten().filter(|&time| time > now).min();
         actions
     }

@@ -22,6 +22,9 @@ pub struct LatencyArguments {
     /// The round trip between two parties, rounded down to an even number.
     #[arg(long, default_value_t = 30)]
     round_trip_ms: u16,
+    /// Spread the firms' distances, so that the round trips are from half to 1.5 times that.
+    #[arg(long)]
+    uneven_distances: bool,
     /// The bandwidth of each link between two parties, in each direction [default: unlimited].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     megabits_per_second: Option<u32>,
@@ -56,9 +59,12 @@ pub struct LatencyArguments {
 /// The faults begin with the warm-up. Firms are numbered from 0.
 #[derive(Args)]
 struct FaultArguments {
-    /// Pause each firm at random for 5 to 200 ms, for this percentage of the time.
+    /// Pause each firm at random, for this percentage of the time.
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..100))]
     busy_hosts: Option<u8>,
+    /// The longest of those pauses. The shortest is 5 ms.
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u16).range(6..))]
+    max_pause_ms: u16,
     /// Let these firms run for 20 ms in each 100 ms.
     #[arg(long, value_name = "FIRMS", value_delimiter = ',')]
     throttle: Vec<u8>,
@@ -95,11 +101,38 @@ impl FaultArguments {
             nodes.retain(|it| {
                 self.paused_role.is_none_or(|role| (role == Role::Ledger) == is_ledger(it))
             });
-            let busy = self.busy_hosts.map(|it| PausePattern::create_busy(f64::from(it) / 100.0));
+            let busy = self.busy_hosts.map(|it| PausePattern::create_busy(it, self.max_pause_ms));
             let throttled = self.throttle.contains(&index).then_some(PausePattern::THROTTLED);
             if let Some(pattern) = throttled.or(busy) {
                 simulation.schedule_pauses(&nodes, pattern, index.into(), duration_ms);
             }
+        }
+    }
+}
+
+/// Puts the firms at 0.25 to 0.75 times the delay of `conditions` from a centre, and the members at half of it.
+fn spread_distances(simulation: &mut Simulation, conditions: LinkConditions) {
+    let network = simulation.fixture().network.clone();
+    let firm_count = network.firms().count();
+    let get_fraction = |node| {
+        let firm = match node {
+            NodeId::Ledger(firm) => Some(firm),
+            NodeId::Auditor(auditor) => network.get_firm(auditor),
+            _ => None,
+        };
+        // The factor keeps the distant firms apart in the leader schedule.
+        let rank = firm.map(|firm| usize::from(firm.0) * 5 % firm_count);
+        rank.map_or(0.5, |rank| 0.25 + 0.5 * rank as f64 / (firm_count - 1) as f64)
+    };
+    for sender in simulation.list_nodes() {
+        for recipient in simulation.list_nodes().filter(|&it| !network.is_same_party(sender, it)) {
+            let fraction = get_fraction(sender) + get_fraction(recipient);
+            let delay_ms = (fraction * conditions.delay_ms as f64).round() as u64;
+            simulation.set_link_conditions(
+                sender,
+                recipient,
+                LinkConditions { delay_ms, ..conditions },
+            );
         }
     }
 }
@@ -125,7 +158,11 @@ pub fn print_latency(arguments: &LatencyArguments) -> bool {
     let [warm_up_ms, duration_ms] =
         [arguments.warm_up, arguments.duration].map(|it| 1000 * u64::from(it));
     let load = Load { rate: arguments.rate.into(), warm_up_ms, duration_ms };
-    let report = Simulation::new(config).measure_latency_with_faults(load, |simulation| {
+    let (conditions, mut simulation) = (config.link_conditions, Simulation::new(config));
+    if arguments.uneven_distances {
+        spread_distances(&mut simulation, conditions);
+    }
+    let report = simulation.measure_latency_with_faults(load, |simulation| {
         arguments.faults.begin_faults(simulation, warm_up_ms + duration_ms + 1000)
     });
     let [p50_ms, p99_ms] = [50, 99].map(|it| report.get_percentile_ms(it).unwrap_or_default());
@@ -139,6 +176,14 @@ pub fn print_latency(arguments: &LatencyArguments) -> bool {
         "{:.2}% of the shares verified by substitutes, {} views without a block",
         100.0 * report.substituted_fraction,
         report.nullified_view_count
+    );
+    let list_suspended =
+        |block: &curlew_sim::Block| block.certified.result.header.suspended.clone();
+    let suspensions = Vec::from_iter(simulation.blocks().iter().map(list_suspended));
+    let change_count = suspensions.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    println!(
+        "{change_count} changes of the suspended auditors, {} at the end",
+        suspensions.last().map_or(0, Vec::len)
     );
     println!("p99 by second, from the start of the warm-up: {:?}", report.timeline_p99_ms);
     report.missing_count == 0

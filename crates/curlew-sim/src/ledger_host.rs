@@ -1,6 +1,6 @@
 //! The environment of a ledger node's server: an archive in memory, and an executor without threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
@@ -16,7 +16,7 @@ use curlew_messages::block::SignedResult;
 use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::segment::CertifiedSegment;
-use curlew_messages::{Network, NodeId, codec};
+use curlew_messages::{FirmId, Network, NodeId, codec};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 
@@ -191,6 +191,12 @@ impl Archive for SimulatedHost {
 impl Host for SimulatedHost {
     fn get_stored_height(&self) -> Option<u64> {
         Some(self.get_height())
+    }
+
+    fn list_slow_leaders(&self) -> BTreeSet<FirmId> {
+        let access = self.mempool.lock();
+        let indices = access.iter().flat_map(|it| it.node.scheduler.list_slow_leaders());
+        indices.map(|index| FirmId(index as u8)).collect()
     }
 
     fn send_frame(&self, peer: NodeId, frame: Bytes) {

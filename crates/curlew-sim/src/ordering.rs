@@ -1,6 +1,6 @@
 //! Drives each ledger node's [`Scheduler`], with its mempool, pacer and leader schedule, in virtual time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,6 +35,7 @@ pub(crate) enum OrderingInput {
         execution_time: Duration,
         requested_interval: Duration,
         has_pending_deadline: bool,
+        skipped_leaders: BTreeSet<usize>,
     },
 }
 
@@ -137,6 +138,17 @@ impl Simulation {
         self.ordering.nodes.values_mut().for_each(|it| it.scheduler.mempool = Default::default());
     }
 
+    /// Returns the leader of the view that is `offset` after the first one without a proposal.
+    pub fn get_leader(&self, offset: u64) -> FirmId {
+        let node = self.ordering.nodes.values().next().expect("a ledger node runs");
+        FirmId(node.scheduler.committee.get_leader_index(self.ordering.view + offset) as u8)
+    }
+
+    /// Returns the leaders that the ledger skips after the latest block.
+    pub fn list_skipped_leaders(&self) -> BTreeSet<FirmId> {
+        self.consensus.replica.ledger.list_skipped_leaders()
+    }
+
     /// Starts the scheduler of `firm` in the current view.
     pub(crate) fn start_scheduler(&mut self, firm: FirmId) {
         let now = self.ordering.to_instant(self.now_ms());
@@ -216,6 +228,12 @@ impl Simulation {
             execution_time: Duration::from_millis(times.certified_ms - times.execution_start_ms),
             requested_interval: replica.get_block_interval(),
             has_pending_deadline: replica.ledger.has_pending_deadline(),
+            skipped_leaders: replica
+                .ledger
+                .list_skipped_leaders()
+                .iter()
+                .map(|it| it.0.into())
+                .collect(),
         };
         self.schedule_ordering_input(firm, times.certified_ms, input);
     }
@@ -246,7 +264,9 @@ impl Simulation {
                 execution_time,
                 requested_interval,
                 has_pending_deadline,
+                skipped_leaders,
             } => {
+                scheduler.set_skipped_leaders(skipped_leaders);
                 scheduler.record_execution_time(execution_time);
                 scheduler.pacer.requested_interval = requested_interval;
                 scheduler.pacer.has_pending_deadline = has_pending_deadline;
@@ -263,7 +283,8 @@ impl Simulation {
             return;
         }
         node.probe_due_ms = now_ms + PROBE_INTERVAL_MS;
-        for peer in self.fixture.network.firms() {
+        let is_running = |peer: &FirmId| self.processes[&NodeId::Ledger(*peer)].is_running();
+        for peer in self.fixture.network.firms().filter(is_running) {
             let [own, other] = [firm, peer].map(NodeId::Ledger);
             let delays_ms =
                 [(own, other), (other, own)].map(|it| self.paths.get_conditions(it).delay_ms);
@@ -283,7 +304,7 @@ impl Simulation {
         }
         let (actions, view) = (scheduler.poll_actions(now), scheduler.pacer.get_view());
         clock.update(now_ms, view, actions.clock_slowdown.filter(|_| !is_stalled));
-        if actions.skips_leader {
+        if actions.expired_step.is_some() {
             clock.elapsed_ms = f64::INFINITY;
         }
         for (recipient, forward) in actions.forwards {
@@ -299,9 +320,11 @@ impl Simulation {
 
     /// Has `firm` propose in the current view or vote to nullify it, or returns when it will.
     fn advance_view(&mut self, firm: FirmId) -> Option<u64> {
+        let (view, scheduler) = (self.ordering.view, &self.ordering.nodes[&firm].scheduler);
+        let is_leader =
+            scheduler.is_leader(view) && !scheduler.is_skipped(view) && !self.is_view_spoiled(firm);
         let (now_ms, ordering) = (self.now_ms(), &self.ordering);
         let OrderingNode { scheduler, clock, .. } = &*ordering.nodes[&firm];
-        let is_leader = scheduler.is_leader(ordering.view);
         let leader_index = scheduler.committee.get_leader_index(ordering.view);
         let timeouts = ViewTimeouts::new(Duration::from_millis(self.config.block_interval_ms));
         let inactive_time = Duration::from_millis(now_ms - ordering.active_times_ms[leader_index]);
@@ -319,6 +342,28 @@ impl Simulation {
             false => self.vote_to_nullify(firm),
         }
         None
+    }
+
+    /// Whether so many nodes vote to nullify the current view, before a proposal that `leader` sends now
+    /// reaches them, that the others cannot notarize it.
+    fn is_view_spoiled(&mut self, leader: FirmId) -> bool {
+        let (now_ms, now) = (self.now_ms(), self.ordering.to_instant(self.now_ms()));
+        let voters = Vec::from_iter(self.fixture.network.firms().filter(|&it| self.is_voter(it)));
+        let is_timely = |&&firm: &&FirmId| {
+            let pair = (NodeId::Ledger(leader), NodeId::Ledger(firm));
+            let arrival =
+                self.ordering.to_instant(now_ms + self.paths.get_conditions(pair).delay_ms);
+            let (view, has_voted) =
+                (self.ordering.view, self.ordering.nullify_votes.contains_key(&firm));
+            let scheduler = &mut self.ordering.get_node(firm).scheduler;
+            !has_voted
+                && (scheduler.pacer.get_view() != view
+                    || scheduler
+                        .poll_view_deadline(now)
+                        .is_none_or(|(_, deadline)| arrival <= deadline))
+        };
+        voters.iter().filter(is_timely).count()
+            < self.fixture.network.firm_quorum().min(voters.len())
     }
 
     fn send_forward(&mut self, firm: FirmId, recipient: Recipient, forward: &Forward) {

@@ -134,6 +134,10 @@ impl Store for SimulatedStore {
         self.counter.confirm(counter);
     }
 
+    fn request_counter_advance(&mut self) {
+        self.counter.record_put();
+    }
+
     fn is_counter_due(&self) -> bool {
         self.counter.is_due(self.vault.get_stage_count())
     }

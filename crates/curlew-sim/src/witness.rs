@@ -132,6 +132,8 @@ impl Simulation {
         machine.handle_timeout(now_ms);
         let (write, frames) = (machine.poll_write(), machine.poll_frames());
         let (entries, timeout_ms) = (machine.poll_entries(), machine.poll_timeout());
+        let server = &mut self.servers.get_mut(&firm).expect("the process runs").server;
+        server.handle_timings(now_ms, &machine.poll_timings());
         let is_replaying = node.is_replaying && node.height < height;
         if write.is_some() {
             node.unsynced_write =

@@ -33,6 +33,9 @@ pub trait Store {
     /// See [`ShareStore::confirm_counter`].
     fn confirm_counter(&mut self, counter: DiskCounter);
 
+    /// Makes the next commit advance the counter, and so write to the disk.
+    fn request_counter_advance(&mut self);
+
     /// Whether a commit would advance the counter.
     fn is_counter_due(&self) -> bool;
 
@@ -71,6 +74,10 @@ impl Store for ShareStore {
 
     fn confirm_counter(&mut self, counter: DiskCounter) {
         self.confirm_counter(counter);
+    }
+
+    fn request_counter_advance(&mut self) {
+        self.request_counter_advance();
     }
 
     fn is_counter_due(&self) -> bool {

@@ -119,6 +119,11 @@ impl ShareStore {
         self.counter.confirm(counter);
     }
 
+    /// Makes the next commit advance the counter, and so write to the disk.
+    pub fn request_counter_advance(&mut self) {
+        self.counter.record_put();
+    }
+
     /// Whether a commit would advance the counter.
     pub fn is_counter_due(&self) -> bool {
         self.counter.is_due(self.vault.get_stage_count())

@@ -15,9 +15,10 @@ impl PausePattern {
     /// A party that runs for 20 ms in each 100 ms, as under a CPU quota.
     pub const THROTTLED: Self = Self { paused_fraction: 0.8, min_pause_ms: 80, max_pause_ms: 80 };
 
-    /// A party on a busy host, with random pauses of 5 to 200 ms.
-    pub const fn create_busy(paused_fraction: f64) -> Self {
-        Self { paused_fraction, min_pause_ms: 5, max_pause_ms: 200 }
+    /// A party on a busy host, with random pauses of 5 to `max_pause_ms` for `percent` of the time.
+    pub fn create_busy(percent: u8, max_pause_ms: u16) -> Self {
+        let paused_fraction = f64::from(percent) / 100.0;
+        Self { paused_fraction, min_pause_ms: 5, max_pause_ms: max_pause_ms.into() }
     }
 
     /// Returns the time until the next pause, which is exponential, and the duration of that pause, which
@@ -40,7 +41,7 @@ mod tests {
 
     #[test]
     fn pauses_are_within_their_bounds_and_take_their_fraction() {
-        for pattern in [PausePattern::THROTTLED, PausePattern::create_busy(0.05)] {
+        for pattern in [PausePattern::THROTTLED, PausePattern::create_busy(5, 200)] {
             let (mut paused_ms, mut total_ms) = (0, 0);
             for index in 0..1000 {
                 let uniform = [(f64::from(index) + 0.5) / 1000.0; 2];

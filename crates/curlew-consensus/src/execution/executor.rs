@@ -433,7 +433,10 @@ async fn download_snapshot_after_stall(node: &Node) -> (u64, Vec<u8>) {
 fn update_pacer(node: &Node, machine: &impl StateMachine, membership: &Membership) {
     let has_pending_deadline = machine.has_pending_deadline() || membership.is_changing();
     let requested_interval = machine.get_min_block_interval();
+    let skipped_ids = machine.list_skipped_leaders();
     node.scheduler.update(|state| {
+        let find_index = |id: &u16| state.committee.peers.iter().position(|peer| peer.id == *id);
+        state.set_skipped_leaders(skipped_ids.iter().filter_map(find_index).collect());
         state.pacer.has_pending_deadline = has_pending_deadline;
         state.pacer.requested_interval = requested_interval;
     });

@@ -81,6 +81,9 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     let Adapter { node, committee, .. } = adapter;
     let (epoch, view) = (committee.epoch, context.round.view().get());
     node.scheduler.update_in_epoch(epoch, |state| state.pacer.enter_view(view, Instant::now()))?;
+    if node.scheduler.lock().is_skipped(view) {
+        return None;
+    }
     let parent = obtain_block(&node, Digest(context.parent.1.0), None).await;
     node.scheduler.wait_until_due().await;
 

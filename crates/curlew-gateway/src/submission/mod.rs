@@ -51,7 +51,7 @@ pub(crate) struct Submissions {
     /// The auditors whose connections are to be aborted.
     congested_auditors: BTreeSet<AuditorId>,
     vote_queue: VoteQueue,
-    /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
+    /// The auditors that witnesses found late, until a vote of theirs is timely.
     late_auditors: BTreeSet<AuditorId>,
     publication_due_ms: u64,
     jobs: Vec<Job>,

@@ -180,6 +180,12 @@ impl OwnBatch {
             && !(vote.outcomes.indices() - self.count.verdicts.indices()).is_empty()
     }
 
+    /// Whether `vote` precedes its verdict or the ledger's acceptance. The latter covers the 3 of 7 timely
+    /// holders that are not needed for a verdict, and are often the same ones.
+    pub(super) fn is_timely(&self, vote: &Vote) -> bool {
+        self.acceptance.is_none() || self.is_relevant(vote)
+    }
+
     /// Whether `count` has a verdict for every transaction that is known to be accepted, or for all
     /// of them while none is.
     pub(crate) fn is_decided_by(&self, count: &VoteCount) -> bool {

@@ -54,10 +54,12 @@ impl Submissions {
                 return;
             }
             let batch = self.own_batches.get(&signed.vote.batch);
+            if batch.is_some_and(|batch| batch.is_timely(&signed.vote)) {
+                self.late_auditors.remove(&sender);
+            }
             let Some(batch) = batch.filter(|batch| batch.is_relevant(&signed.vote)) else {
                 continue;
             };
-            self.late_auditors.remove(&sender);
             let queued = queue.batches.entry(signed.vote.batch).or_insert_with(|| QueuedVotes {
                 votes: Vec::new(),
                 unverified_count: batch.count.clone(),

@@ -24,6 +24,7 @@ impl<H: Host> Server<H> {
             self.confirm_block(height).await;
         }
         if let Some(audience) = self.audiences.get_audience(height) {
+            self.report_lateness(now_ms, &audience);
             self.heartbeats.handle_block(now_ms, audience);
             self.report_liveness(now_ms);
         }

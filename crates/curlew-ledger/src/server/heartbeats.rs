@@ -11,10 +11,10 @@ use curlew_messages::Network;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::liveness::{
-    Condition, Findings, LivenessReport, get_heartbeat_interval_ms, get_heartbeat_timeout_ms,
-    list_observers,
+    Condition, Findings, get_heartbeat_interval_ms, get_heartbeat_timeout_ms,
 };
 
+use super::reporter::Reporter;
 use crate::audience::Audience;
 
 /// An auditor without progress for this long is down, and not just slow.
@@ -23,8 +23,6 @@ const SILENCE_MS: u64 = 3000;
 const MIN_MISSED_HEARTBEAT_COUNT: usize = 3;
 /// The least time between two checks of all auditors.
 const CHECK_INTERVAL_MS: u64 = 20;
-/// How long a report may wait for a block before it is replaced.
-const REPORT_TIMEOUT_MS: u64 = 1000;
 /// Bounds the recent blocks of a node that is catching up.
 const MAX_BLOCK_COUNT: usize = 256;
 
@@ -63,8 +61,7 @@ impl AuditorProgress {
 }
 
 pub(super) struct HeartbeatMonitor {
-    firm: FirmId,
-    keystore: Arc<dyn Keystore>,
+    reporter: Reporter<Findings>,
     /// By auditor.
     auditors: Vec<AuditorProgress>,
     /// The latest block that is older than the silence timeout.
@@ -72,14 +69,13 @@ pub(super) struct HeartbeatMonitor {
     /// The later blocks with the times of their certification, oldest first.
     recent_blocks: VecDeque<(u64, Arc<Audience>)>,
     check_due_ms: u64,
-    /// The latest report, and when it was submitted.
-    submitted: Option<(u64, LivenessReport)>,
 }
 
 impl HeartbeatMonitor {
     pub(super) fn new(firm: FirmId, keystore: Arc<dyn Keystore>) -> Self {
-        let (auditors, overdue_block, recent_blocks, submitted) = Default::default();
-        Self { firm, keystore, auditors, overdue_block, recent_blocks, check_due_ms: 0, submitted }
+        let (auditors, overdue_block, recent_blocks) = Default::default();
+        let reporter = Reporter::new(firm, keystore, EntryBody::Liveness);
+        Self { reporter, auditors, overdue_block, recent_blocks, check_due_ms: 0 }
     }
 
     pub(super) fn handle_block(&mut self, now_ms: u64, block: Arc<Audience>) {
@@ -123,22 +119,9 @@ impl HeartbeatMonitor {
             self.recent_blocks.back().map(|(_, block)| block).or(self.overdue_block.as_ref());
         let block = latest.filter(|_| now_ms >= self.check_due_ms)?.clone();
         self.check_due_ms = now_ms + CHECK_INTERVAL_MS;
-        let (recorded_height, recorded) = block.observers.get_report(self.firm);
+        let (_, recorded) = block.observers.get_report(self.reporter.firm);
         let findings = self.collect_findings(now_ms, &block, recorded);
-        let is_due = match self.submitted.as_ref().filter(|(_, it)| it.height > recorded_height) {
-            Some((submitted_ms, pending)) => {
-                block.height > pending.height
-                    && (findings != pending.findings || now_ms >= submitted_ms + REPORT_TIMEOUT_MS)
-            }
-            None => findings != *recorded,
-        };
-        let is_own = |observer| observer == (self.firm, self.keystore.public_key());
-        if !is_due || !list_observers(&block.network).any(is_own) {
-            return None;
-        }
-        let report = LivenessReport { firm: self.firm, height: block.height, findings };
-        self.submitted = Some((now_ms, report.clone()));
-        Some(EntryBody::Liveness(report).sign(&block.network, &*self.keystore))
+        self.reporter.poll_report(now_ms, &block, &block.observers, findings)
     }
 
     fn collect_findings(&mut self, now_ms: u64, block: &Audience, recorded: &Findings) -> Findings {

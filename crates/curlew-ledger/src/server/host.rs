@@ -1,5 +1,6 @@
 //! The environment of a [`Server`](super::Server), which a process or the simulator provides.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::Status;
 use curlew_messages::upgrade::VersionReport;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{FirmId, Network, NodeId};
 
 use super::EntrySource;
 use crate::witness::WitnessInput;
@@ -56,6 +57,9 @@ pub trait Host: Archive + 'static {
     /// Returns at least the height of every block that this node has voted to finalize, or `None` while
     /// it cannot tell.
     fn get_stored_height(&self) -> Option<u64>;
+
+    /// Returns the firms whose ledger nodes this one finds slow.
+    fn list_slow_leaders(&self) -> BTreeSet<FirmId>;
 
     /// Queues `frame`, or drops it if `peer` is disconnected or its queue is full.
     fn send_frame(&self, peer: NodeId, frame: Bytes);

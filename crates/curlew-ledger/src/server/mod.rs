@@ -13,7 +13,9 @@ mod maintenance_blocks;
 mod policy_history;
 mod proof_queue;
 mod replies;
+mod reporter;
 mod segments;
+mod slow_auditors;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,12 +24,13 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::answer_key::KeyDeposit;
-use curlew_messages::entry::Entry;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
+use curlew_messages::lateness::SlowNodes;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::message::{Message, Subscription};
-use curlew_messages::{NodeId, codec};
+use curlew_messages::{NodeId, ProtocolVersion, codec};
 pub use curlew_ordering::EntrySource;
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
@@ -39,8 +42,11 @@ use self::maintenance_blocks::MaintenanceBlocks;
 pub use self::policy_history::{PolicyHistory, RecoveryError};
 use self::proof_queue::ProofQueue;
 pub use self::replies::collect_evidence;
+use self::reporter::Reporter;
+use self::slow_auditors::SlowAuditors;
 use crate::Audiences;
-use crate::witness::WitnessInput;
+use crate::audience::Audience;
+use crate::witness::{BatchTiming, WitnessInput};
 
 /// The most requests of one peer in progress; further ones are dropped. A member's gateway processes
 /// together have twice as many.
@@ -71,6 +77,8 @@ pub struct Server<H> {
     proof_queue: Arc<ProofQueue>,
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
+    slow_auditors: SlowAuditors,
+    lateness_reporter: Reporter<SlowNodes>,
     confirmed_height: u64,
     /// The announcements of the latest block that had any.
     announcements: AnnouncementFrames,
@@ -85,12 +93,14 @@ impl<H: Host> Server<H> {
         host: Arc<H>,
     ) -> Self {
         let (peers, quotas, maintenance_blocks, announcements) = Default::default();
-        let heartbeats = HeartbeatMonitor::new(firm, keystore);
+        let heartbeats = HeartbeatMonitor::new(firm, keystore.clone());
         Self {
             firm,
             host,
             audiences,
             heartbeats,
+            slow_auditors: SlowAuditors::default(),
+            lateness_reporter: Reporter::new(firm, keystore, EntryBody::Lateness),
             confirmed_height: 0,
             peers,
             quotas,
@@ -145,9 +155,10 @@ impl<H: Host> Server<H> {
                 }
             }
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
-            Message::Heartbeat { height } => {
+            Message::Heartbeat { height, delays } => {
                 let NodeId::Auditor(auditor) = peer else { return };
                 self.heartbeats.handle_heartbeat(now_ms, auditor, height);
+                self.slow_auditors.handle_heartbeat(now_ms, auditor, delays);
                 self.report_liveness(now_ms);
             }
             Message::GetSilentAuditors { request_id } => {
@@ -174,8 +185,30 @@ impl<H: Host> Server<H> {
         self.announcements = announcements;
     }
 
+    /// Handles the output of [`Witness::poll_timings`](crate::witness::Witness::poll_timings).
+    pub fn handle_timings(&mut self, now_ms: u64, timings: &[BatchTiming]) {
+        self.slow_auditors.handle_timings(now_ms, &self.host.get_network(), timings);
+    }
+
     fn report_liveness(&mut self, now_ms: u64) {
-        if let Some(entry) = self.heartbeats.poll_report(now_ms) {
+        let report = self.heartbeats.poll_report(now_ms);
+        self.submit_report(report);
+    }
+
+    fn report_lateness(&mut self, now_ms: u64, block: &Audience) {
+        self.slow_auditors.set_suspended(&block.network, block.slowness.auditors.iter().collect());
+        // An earlier version ignores the entry, so it would be repeated for ever.
+        if block.network.protocol_version() >= ProtocolVersion::V4 {
+            let auditors = self.slow_auditors.list_auditors(now_ms);
+            let findings = SlowNodes { auditors, leaders: self.host.list_slow_leaders() };
+            let observers = &block.slowness.observers;
+            let report = self.lateness_reporter.poll_report(now_ms, block, observers, findings);
+            self.submit_report(report);
+        }
+    }
+
+    fn submit_report(&self, report: Option<Entry>) {
+        if let Some(entry) = report {
             let source = describe_source(NodeId::Ledger(self.firm), &entry);
             self.host.submit_entry(codec::encode(&entry).into(), source);
         }

@@ -15,6 +15,7 @@ mod escrow;
 mod log;
 mod report_buffer;
 mod stored_votes;
+mod timing;
 mod view;
 mod vote_receipts;
 
@@ -37,13 +38,12 @@ pub use self::log::LogWrite;
 use self::log::Obligations;
 use self::report_buffer::{ReceivedEntry, ReportBuffer};
 use self::stored_votes::SignedReport;
+pub use self::timing::BatchTiming;
+use self::timing::{ReportTimes, SeatWait};
 pub use self::view::LedgerView;
 use crate::MAX_EXPIRED_BATCH_COUNT;
 use crate::verifications::Verifications;
 
-/// The least time that a seventh seat may take after the sixth. It covers a holder's wait for the
-/// other deals of its lane.
-const MIN_LATENESS_MS: u64 = 25;
 /// A receipt waits for the other batches of its block for at most its batch's age divided by this.
 /// See journal/lane-cost.md.
 const RECEIPT_WAIT_DIVISOR: u64 = 4;
@@ -62,6 +62,7 @@ struct WitnessedBatch {
     late_ms: Option<u64>,
     /// Whether a seat has been late, so that complete transactions no longer wait for the others.
     has_late_seat: bool,
+    times: ReportTimes,
     submission_due_ms: u64,
     /// The deposits whose first batch this is.
     deposits: BTreeMap<AuditorId, KeyDeposit>,
@@ -123,6 +124,8 @@ pub struct Witness {
     writing: Option<UnsyncedOutput>,
     outbox: Outbox,
     entries: Vec<Bytes>,
+    seat_wait: SeatWait,
+    timings: Vec<BatchTiming>,
 }
 
 impl Witness {
@@ -153,18 +156,21 @@ impl Witness {
             writing: None,
             outbox: Outbox::default(),
             entries: Vec::new(),
+            seat_wait: SeatWait::default(),
+            timings: Vec::new(),
         })
     }
 
     /// Handles the ledger's state after a block. Views may be skipped.
     pub fn handle_view(&mut self, now_ms: u64, view: Arc<LedgerView>) {
-        self.batches.retain(|batch, _| view.batches.contains_key(batch));
+        self.remove_decided_batches(now_ms, &view);
         for (&batch, undecided) in &view.batches {
             let witnessed = self.batches.entry(batch).or_insert_with(|| WitnessedBatch {
                 verifications: Verifications::new(undecided.assignment.clone(), undecided.admitted),
                 start_ms: now_ms,
                 late_ms: None,
                 has_late_seat: false,
+                times: ReportTimes::default(),
                 submission_due_ms: 0,
                 deposits: BTreeMap::new(),
             });
@@ -256,9 +262,15 @@ impl Witness {
     /// Counts the seats of a verified `entry`, and keeps its encoding `bytes` as evidence.
     fn count_entry(&mut self, now_ms: u64, entry: &Entry, bytes: Bytes) {
         let mut changed = Vec::new();
+        let NodeId::Auditor(author) = entry.body.author() else { return };
         let mut count = |batch: u64, add: &dyn Fn(&mut Verifications) -> bool| {
-            let is_new = self.batches.get_mut(&batch).is_some_and(|it| add(&mut it.verifications));
-            changed.extend(is_new.then_some(batch));
+            let Some(witnessed) = self.batches.get_mut(&batch) else { return };
+            changed.extend(add(&mut witnessed.verifications).then_some(batch));
+            witnessed.record_report_time(
+                now_ms,
+                author,
+                matches!(entry.body, EntryBody::Report(_)),
+            );
         };
         match &entry.body {
             EntryBody::Report(report) => report.acknowledgements.iter().for_each(|item| {
@@ -282,7 +294,8 @@ impl Witness {
             return;
         };
         let group_key = witnessed.get_group_key();
-        let WitnessedBatch { verifications, start_ms, late_ms, has_late_seat, .. } = witnessed;
+        let WitnessedBatch { verifications, start_ms, late_ms, has_late_seat, times, .. } =
+            witnessed;
         let incomplete = undecided.admitted - verifications.get_accepted();
         let waiting = (verifications.get_stored() & incomplete) - undecided.accepted;
         let is_late = late_ms.take_if(|due_ms| now_ms >= *due_ms).is_some();
@@ -290,13 +303,13 @@ impl Witness {
         if is_late && !waiting.is_empty() {
             let notice = Message::LateSeats(batch, verifications.list_unverified_seats(waiting));
             self.outbox.send(undecided.gateway, &notice);
+            times.has_notice = true;
         }
         let is_at_rest = incomplete.is_empty() || *has_late_seat && waiting.is_empty();
         if is_at_rest {
             *late_ms = None;
         } else if !verifications.get_stored().is_empty() {
-            // Half as long as the other holders took, so it follows distance and load.
-            late_ms.get_or_insert(now_ms + ((now_ms - *start_ms) / 2).max(MIN_LATENESS_MS));
+            late_ms.get_or_insert(now_ms + self.seat_wait.get_duration_ms(now_ms - *start_ms));
         }
         if (is_at_rest || is_late)
             && undecided.witnesses.contains(&self.firm)

@@ -1,5 +1,6 @@
 //! Runs the [`Server`] on tokio, over consensus and the transport.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_consensus::{Dispute, Handle};
 use curlew_counters::StoreRequest;
 use curlew_ledger::server::{Archive, EntrySource, Host, Server};
-use curlew_ledger::witness::WitnessInput;
+use curlew_ledger::witness::{BatchTiming, WitnessInput};
 use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::block::SignedResult;
@@ -16,7 +17,7 @@ use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
 use curlew_messages::upgrade::{DisputedResult, VersionReport};
-use curlew_messages::{Network, NodeId, ProtocolVersion};
+use curlew_messages::{FirmId, Network, NodeId, ProtocolVersion};
 use curlew_transport::{Endpoint, Event, Events};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -43,6 +44,7 @@ pub(super) async fn run_server(
     mut server: Server<ProcessHost>,
     mut events: Events<NodeId>,
     mut announcements: watch::Receiver<AnnouncementFrames>,
+    mut timings: mpsc::Receiver<Vec<BatchTiming>>,
 ) {
     let (clock, mut heights) = (Clock::start(), server.host().consensus.watch_height());
     loop {
@@ -59,6 +61,10 @@ pub(super) async fn run_server(
             }
             Ok(()) = heights.changed() => {
                 let height = *heights.borrow_and_update();
+                // The server reports once for each block, so the timings need no wake-up of their own.
+                while let Ok(timings) = timings.try_recv() {
+                    server.handle_timings(clock.now_ms(), &timings);
+                }
                 server.handle_height(clock.now_ms(), height).await;
             }
             else => return,
@@ -108,6 +114,10 @@ impl Archive for ProcessHost {
 impl Host for ProcessHost {
     fn get_stored_height(&self) -> Option<u64> {
         self.consensus.get_stored_height()
+    }
+
+    fn list_slow_leaders(&self) -> BTreeSet<FirmId> {
+        self.consensus.list_slow_leaders().into_iter().map(|id| FirmId(id as u8)).collect()
     }
 
     fn send_frame(&self, peer: NodeId, frame: Bytes) {

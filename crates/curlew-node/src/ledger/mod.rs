@@ -113,7 +113,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
         let roster = tokio::spawn(roster.follow_ledger(network.clone()));
         let (witness_entries, entries) = mpsc::channel(witness::MAX_QUEUED_ENTRY_COUNT);
+        let (timing_sender, timings) = mpsc::channel(witness::MAX_QUEUED_TIMING_COUNT);
         let witness = WitnessDriver {
+            timings: timing_sender,
             views,
             entries,
             endpoint: endpoint.clone(),
@@ -157,6 +159,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             Server::new(firm, keystore, audiences, host),
             events,
             announcements,
+            timings,
         ));
         tokio::select! {
             Err(error) = witness => Err(error),
@@ -316,6 +319,10 @@ impl StateMachine for ReplicaAdapter {
 
     fn get_min_block_interval(&self) -> Duration {
         self.replica.get_block_interval()
+    }
+
+    fn list_skipped_leaders(&self) -> Vec<u16> {
+        self.replica.ledger.list_skipped_leaders().into_iter().map(|firm| firm.0.into()).collect()
     }
 
     fn get_floor_height(&self) -> u64 {

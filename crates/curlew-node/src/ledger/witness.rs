@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use curlew_consensus::Handle;
 use curlew_disk::{ApplicationLog, LabeledDisk};
-use curlew_ledger::witness::{LedgerView, LogWrite, Witness, WitnessInput};
+use curlew_ledger::witness::{BatchTiming, LedgerView, LogWrite, Witness, WitnessInput};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
 use curlew_transport::Endpoint;
@@ -16,12 +16,15 @@ use crate::process::{Clock, Identity, run_on_thread};
 
 /// The most entries that wait for the witness. A further one reaches only the ledger.
 pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 1024;
+/// The most blocks whose timings wait for the server. Further ones are dropped.
+pub(super) const MAX_QUEUED_TIMING_COUNT: usize = 64;
 /// The most entries handled before the witness writes its log.
 const MAX_ENTRIES_PER_ROUND: usize = 64;
 
 pub(super) struct WitnessDriver {
     pub(super) views: watch::Receiver<Arc<LedgerView>>,
     pub(super) entries: mpsc::Receiver<WitnessInput>,
+    pub(super) timings: mpsc::Sender<Vec<BatchTiming>>,
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) consensus: Handle,
 }
@@ -63,6 +66,10 @@ impl WitnessDriver {
                 Ok(()) = self.views.changed() => {
                     let view = self.views.borrow_and_update().clone();
                     witness.handle_view(clock.now_ms(), view);
+                    let timings = witness.poll_timings();
+                    if !timings.is_empty() {
+                        let _ = self.timings.try_send(timings);
+                    }
                 }
                 1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
                     witness.handle_inputs(clock.now_ms(), entries.drain(..));

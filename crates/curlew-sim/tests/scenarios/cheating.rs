@@ -103,7 +103,11 @@ fn holder_acknowledges_one_of_two_proofs_and_answers_only_under_the_accepted_one
     let entries =
         capture_frames(&mut simulation, true, |message| matches!(message, Message::Entry(_)));
     let mut outcomes = BTreeSet::new();
-    for _ in 0..12 {
+    // The beacon decides which proof a batch gets, if any.
+    for count in 0..100 {
+        if count >= 12 && outcomes.len() == 2 {
+            break;
+        }
         let outcome = complete_payment(&mut simulation, MEMBER).get_outcome();
         outcomes.extend(outcome.map(|outcome| outcome == Outcome::IllFormed));
     }

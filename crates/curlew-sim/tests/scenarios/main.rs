@@ -41,6 +41,7 @@ mod result_size;
 mod roster;
 mod segment_requests;
 mod shard_claims;
+mod slow_firms;
 mod sparse_feeds;
 mod statements;
 mod substitute_deals;

@@ -85,9 +85,12 @@ pub struct PauseArguments {
     /// A node or a firm. The selected nodes of one firm or member pause together [default: every firm]
     #[arg(value_name = "NODE")]
     names: Vec<String>,
-    /// Pause each party at random for 5 to 200 ms, for this percentage of the time
+    /// Pause each party at random, for this percentage of the time
     #[arg(long, value_name = "PERCENT", required_unless_present = "throttle", value_parser = clap::value_parser!(u8).range(1..100))]
     busy_hosts: Option<u8>,
+    /// The longest of those pauses. The shortest is 5 ms
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(6..))]
+    max_pause_ms: u16,
     /// Let each party run for 20 ms in each 100 ms
     #[arg(long, conflicts_with = "busy_hosts")]
     throttle: bool,
@@ -194,7 +197,7 @@ async fn run_pause(arguments: &PauseArguments) -> anyhow::Result<()> {
         true => cluster.nodes().iter().filter(|node| node.firm.is_some()).cloned().collect(),
         false => cluster.select_nodes(&arguments.names)?,
     };
-    let busy = arguments.busy_hosts.map(|it| PausePattern::create_busy(f64::from(it) / 100.0));
+    let busy = arguments.busy_hosts.map(|it| PausePattern::create_busy(it, arguments.max_pause_ms));
     let pauses = run_pauses(&nodes, busy.unwrap_or(PausePattern::THROTTLED), arguments.seed);
     let duration = Duration::from_secs(arguments.duration.into());
     tokio::time::timeout(duration, pauses).await.unwrap_or(Ok(()))

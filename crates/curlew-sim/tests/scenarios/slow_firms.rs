@@ -1,0 +1,208 @@
+//! Slow auditors leave the draw and slow leaders the schedule, and neither flaps or can be framed.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::lateness::SlowNodes;
+use curlew_messages::liveness::LivenessReport;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
+use curlew_rules::MemberId;
+use curlew_sim::{Config, Fault, LinkConditions, Load, PausePattern, Simulation};
+
+use crate::ledger::Chain;
+use crate::liveness::create_reports;
+use crate::support::*;
+
+const SLOW_FIRM: FirmId = FirmId(4);
+/// With one auditor in each firm.
+const SLOW_AUDITOR: AuditorId = AuditorId(4);
+
+/// Returns 12 firms and 6 members with a round trip of 30 ms, and with little random delay.
+fn create_config(auditors_per_firm: usize) -> Config {
+    Config {
+        auditor_counts: vec![auditors_per_firm; 12],
+        member_count: 6,
+        link_conditions: LinkConditions { delay_ms: 15, ..LinkConditions::default() },
+        max_link_delay_ms: 0,
+        max_work_delay_ms: 1,
+        ledger_work_delay_ms: 1,
+        block_interval_ms: 40,
+        ..Config::new(0, 12)
+    }
+}
+
+/// Has each member submit a payment every 50 ms, until `condition` holds or `timeout_ms` has passed.
+fn load_until(
+    simulation: &mut Simulation,
+    timeout_ms: u64,
+    condition: impl Fn(&Simulation) -> bool,
+) -> bool {
+    (0..timeout_ms / 50).any(|_| {
+        (0..6).for_each(|member| _ = submit_payment(simulation, MemberId(member)));
+        simulation.run_until(50, &condition)
+    })
+}
+
+fn has_exclusion(simulation: &Simulation) -> bool {
+    !get_suspended(simulation).is_empty() || !simulation.list_skipped_leaders().is_empty()
+}
+
+/// Returns the reports in which `firms` find the `auditors` and the `leaders` slow.
+fn create_slow_reports(
+    chain: &Chain,
+    firms: Range<u8>,
+    auditors: &[u16],
+    leaders: &[u8],
+) -> Vec<Bytes> {
+    let findings = SlowNodes {
+        auditors: auditors.iter().copied().map(AuditorId).collect(),
+        leaders: leaders.iter().copied().map(FirmId).collect(),
+    };
+    let create = |firm| LivenessReport { firm, height: chain.height, findings: findings.clone() };
+    firms.map(|firm| chain.fixture.sign_entry(EntryBody::Lateness(create(FirmId(firm))))).collect()
+}
+
+#[test]
+fn seven_reports_start_an_exclusion_whose_penalty_doubles() {
+    let mut chain = Chain::with_sessions();
+    for expected_seconds in [10, 20] {
+        let reports = create_slow_reports(&chain, 0..6, &[4], &[4]);
+        assert_eq!(chain.execute_block(50, &reports).header.suspended, []);
+        assert!(chain.ledger.list_skipped_leaders().is_empty());
+        let reports = create_slow_reports(&chain, 6..7, &[4], &[4]);
+        assert_eq!(chain.execute_block(50, &reports).header.suspended, [SLOW_AUDITOR]);
+        let mut reports = create_slow_reports(&chain, 0..7, &[], &[]);
+        for second in 1..=expected_seconds {
+            let suspended =
+                chain.execute_block(1000, &std::mem::take(&mut reports)).header.suspended;
+            let is_skipped = chain.ledger.list_skipped_leaders().contains(&SLOW_FIRM);
+            assert_eq!([suspended == [SLOW_AUDITOR], is_skipped], [second < expected_seconds; 2]);
+        }
+    }
+}
+
+#[test]
+fn ten_firms_stay_eligible_and_at_most_three_leaders_are_skipped() {
+    let mut chain = Chain::with_sessions();
+    let reports = create_slow_reports(&chain, 0..12, &[9], &[9]);
+    chain.execute_block(50, &reports);
+    let reports = create_slow_reports(&chain, 0..12, &[1, 2, 3, 9], &[1, 2, 3, 9]);
+    assert_eq!(chain.execute_block(50, &reports).header.suspended, [1, 9].map(AuditorId));
+    assert_eq!(chain.ledger.list_skipped_leaders(), [1, 2, 9].map(FirmId).into());
+    for (unreachable, expected) in [(&[5][..], &[1, 5][..]), (&[5, 6, 7], &[5, 6, 7])] {
+        let unreachable = Vec::from_iter(unreachable.iter().copied().map(AuditorId));
+        let reports = create_reports(&chain, 0..12, &unreachable);
+        let suspended = chain.execute_block(50, &reports).header.suspended;
+        assert_eq!(Vec::from_iter(suspended.iter().map(|it| it.0)), expected);
+    }
+}
+
+#[test]
+fn throttled_firm_is_excluded_until_it_recovers() {
+    let mut simulation = start_simulation(create_config(2));
+    let nodes = simulation.list_firm_nodes(SLOW_FIRM);
+    simulation.schedule_pauses(&nodes, PausePattern::THROTTLED, 0, 25_000);
+    let is_excluded = |it: &Simulation| {
+        get_suspended(it) == [8, 9].map(AuditorId)
+            && it.list_skipped_leaders() == [SLOW_FIRM].into()
+    };
+    assert!(load_until(&mut simulation, 6000, is_excluded));
+    // The penalty ends meanwhile.
+    assert!(!simulation.run_until(16_000, |it| !is_excluded(it)));
+    let height = simulation.blocks().len();
+    load_until(&mut simulation, 1000, |_| false);
+    // A skipped view costs one delay, and none waits for the slow leader.
+    assert!(simulation.blocks().len() - height >= 23);
+    assert!(simulation.run_until(20_000, |it| !has_exclusion(it)));
+    assert!(!load_until(&mut simulation, 2000, has_exclusion));
+    assert_clean(simulation);
+}
+
+#[test]
+fn auditor_with_a_slow_disk_returns_only_when_its_commits_are_timely() {
+    let mut simulation = start_simulation(create_config(2));
+    let run_with_stalls = |simulation: &mut Simulation, duration_ms: u64, has_load: bool| {
+        for _ in 0..duration_ms / 10 {
+            simulation
+                .stall_disk(SLOW_AUDITOR, if simulation.now_ms() % 300 < 290 { 15 } else { 0 });
+            if has_load && simulation.now_ms() % 50 < 10 {
+                (0..6).for_each(|member| _ = submit_payment(simulation, MemberId(member)));
+            }
+            simulation.run_for(10);
+        }
+    };
+    run_with_stalls(&mut simulation, 5000, true);
+    assert!(get_suspended(&simulation).contains(&SLOW_AUDITOR));
+    run_with_stalls(&mut simulation, 15_000, false);
+    assert_eq!(get_suspended(&simulation), [SLOW_AUDITOR]);
+    assert!(simulation.run_until(4000, |it| !has_exclusion(it)));
+    assert_clean(simulation);
+}
+
+#[test]
+fn a_third_of_the_members_cannot_frame_a_firm() {
+    for (hostile_count, is_suspended) in [(2, false), (3, true)] {
+        let mut simulation = start_simulation(create_config(1));
+        simulation.set_frame_delay(move |sender, recipient, frame| {
+            let is_hostile =
+                sender.as_replica().is_some_and(|(member, _)| member.0 < hostile_count);
+            let is_deal = matches!(codec::decode(frame), Ok(Message::Deal(_)));
+            if is_hostile && is_deal && recipient == NodeId::Auditor(SLOW_AUDITOR) {
+                100
+            } else {
+                0
+            }
+        });
+        assert_eq!(load_until(&mut simulation, 5000, has_exclusion), is_suspended);
+    }
+}
+
+#[test]
+fn hosts_that_are_all_busy_exclude_nobody() {
+    for pattern in [PausePattern::create_busy(5, 200), PausePattern::create_busy(30, 50)] {
+        let mut simulation = start_simulation(create_config(1));
+        for firm in 0..12 {
+            simulation.schedule_pauses(
+                &simulation.list_firm_nodes(FirmId(firm)),
+                pattern,
+                firm.into(),
+                10_000,
+            );
+        }
+        assert!(!load_until(&mut simulation, 10_000, has_exclusion), "{pattern:?}");
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn substitutes_that_never_precede_the_holder_cease() {
+    let mut simulation = start_simulation(create_config(1));
+    // In each block, another holder is 40 ms late.
+    simulation.set_frame_delay(move |_, recipient, frame| match codec::decode(frame) {
+        Ok(Message::Deal(deal))
+            if recipient == NodeId::Auditor(AuditorId(deal.height as u16 % 12)) =>
+        {
+            40
+        }
+        _ => 0,
+    });
+    let report =
+        simulation.measure_latency(Load { rate: 200.0, warm_up_ms: 1000, duration_ms: 3000 });
+    assert!(report.substituted_fraction < 0.025, "{}", report.substituted_fraction);
+}
+
+#[test]
+fn paused_leader_delays_the_next_block_by_less_than_the_leader_timeout() {
+    let mut simulation = start_simulation(create_config(1));
+    load_until(&mut simulation, 2000, |_| false);
+    assert_eq!(simulation.count_nullified_views(), 0);
+    simulation.begin_fault(Fault::Pause(NodeId::Ledger(simulation.get_leader(2))));
+    let height = simulation.blocks().len();
+    // That is 6 blocks without the pause. The leader timeout would leave time for 2.
+    load_until(&mut simulation, 250, |_| false);
+    assert!(simulation.blocks().len() - height >= 4);
+    assert_eq!(simulation.count_nullified_views(), 1);
+}
