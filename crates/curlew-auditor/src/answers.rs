@@ -1,4 +1,7 @@
 //! Exchanges answers with the other holders of each accepted transaction.
+//!
+//! The [encrypted answers](crate::encrypted_answers) normally suffice. A holder sends its plain answers for a batch
+//! only if they did not suffice for it, or once another holder has sent its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::{from_fn, once};
@@ -13,9 +16,6 @@ use tracing::warn;
 
 use crate::batch::{TrackedBatch, is_group_complete};
 use crate::{Auditor, AuditorStatistics};
-
-/// The number of seats, cyclically after its own, that a holder sends its answer to.
-const RECIPIENT_COUNT: usize = 5;
 
 /// Returns the other holders of `committee`, in the cyclic order of seats after that of `holder`.
 pub(crate) fn list_following_holders(
@@ -40,6 +40,10 @@ impl Auditor {
                 continue;
             };
             let accepted = tracked.get_accepted();
+            tracked.needs_plain_answers = true;
+            if !tracked.unsent_answers.is_empty() {
+                self.schedule.unanswered.insert(batch);
+            }
             let Some(shares) = &mut tracked.shares else { continue };
             let positions = batch..batch + shares.get_index_limit() as u64;
             let others = from_fn(|| answers.next_if(|next| positions.contains(&next.position)));
@@ -65,8 +69,8 @@ impl Auditor {
         }
     }
 
-    /// Sends the answers of newly accepted transactions, together with those of their blocks whose
-    /// receipts are arriving.
+    /// Handles newly accepted transactions, together with those of their blocks whose receipts are arriving.
+    /// Sends the plain answers that are needed.
     pub(crate) fn send_answers(&mut self, now: Now) {
         let is_complete = |group: &BTreeSet<u64>| {
             is_group_complete(
@@ -80,23 +84,20 @@ impl Auditor {
         for batch in self.schedule.unanswered.poll_batches(now, is_complete) {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let indices = tracked.take_unanswered();
-            if indices.is_empty() {
-                continue;
+            if !indices.is_empty() {
+                let duration_ms = tracked.finish_stage(now.time_ms);
+                self.statistics.stage_times.record(Stage::Acceptance, indices.len(), duration_ms);
             }
-            self.statistics.stage_times.record(
-                Stage::Acceptance,
-                indices.len(),
-                tracked.finish_stage(now.time_ms),
-            );
+            let plain_indices = tracked.take_plain_answers(indices);
             let Some(shares) = &tracked.shares else { continue };
             // Answers that arrived before the acceptance may have completed an evaluation.
             if !(shares.outcomes.indices() & indices).is_empty() {
                 self.schedule.voted.insert(batch);
             }
-            for share in shares.select(indices) {
+            // Of 7 holders, either 4 have the outcome, or 4 lack it and get it from each other's answers.
+            for share in shares.select(plain_indices) {
                 let answer = share.to_answer(batch);
-                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
-                {
+                for holder in list_following_holders(share.committee, self.id) {
                     answers.entry(holder).or_default().push(answer);
                 }
             }

@@ -54,6 +54,10 @@ pub(crate) struct TrackedBatch {
     pub(crate) has_forged_relay: bool,
     /// When the batch last finished a stage.
     pub(crate) stage_start_ms: u64,
+    /// Whether any holder is known to lack an outcome, or a decrypted answer was invalid.
+    pub(crate) needs_plain_answers: bool,
+    /// Those of `answered` whose plain answers were not needed so far.
+    pub(crate) unsent_answers: IndexSet,
     answered: IndexSet,
     voted: IndexSet,
     acknowledgement_retry: RetryTimer,
@@ -112,6 +116,16 @@ impl TrackedBatch {
         let indices = self.get_unanswered();
         self.answered |= indices;
         indices
+    }
+
+    /// Adds the newly answered `indices`, and returns the transactions whose plain answers to send now.
+    pub(crate) fn take_plain_answers(&mut self, indices: IndexSet) -> IndexSet {
+        self.unsent_answers |= indices;
+        self.needs_plain_answers |= !self.get_unevaluated().is_empty();
+        match self.needs_plain_answers {
+            true => std::mem::take(&mut self.unsent_answers) & self.get_undecided(),
+            false => IndexSet::default(),
+        }
     }
 
     /// The undecided transactions that still lack the answers of 3 other holders.

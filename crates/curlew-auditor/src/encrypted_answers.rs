@@ -1,8 +1,8 @@
 //! Exchanges answers under [keys that the witnesses release](curlew_messages::answer_key), so that a
 //! holder can vote as soon as it has its receipts.
 //!
-//! The plain answers follow the acceptance in any case. A lost message or a false key share therefore
-//! costs one hop, and nothing here is stored or sent again.
+//! A lost message or a false key share makes the holders exchange [plain answers](crate::answers), so
+//! nothing here is stored or sent again.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,8 @@ pub(crate) struct EncryptedAnswers {
     /// The shares of each holder's key that starts at this batch, in order of arrival and with the
     /// witness's index.
     key_shares: BTreeMap<AuditorId, Vec<(usize, KeyShare)>>,
+    /// The holders whose keys have decrypted no invalid answer, and need no further share.
+    used_keys: Vec<AuditorId>,
 }
 
 impl Auditor {
@@ -112,13 +114,17 @@ impl Auditor {
             let Some(key) = tracked.and_then(|it| it.add_key_share(witness, &release)) else {
                 continue;
             };
-            let batches = self.batches.range_mut(first_batch..);
+            let (batches, mut is_valid) = (self.batches.range_mut(first_batch..), true);
             for (&batch, tracked) in batches.take_while(|(batch, _)| **batch <= last_batch) {
                 let evaluated_count = tracked.decrypt_answers(batch, holder, key);
                 self.statistics.evaluated_count += evaluated_count;
                 if evaluated_count > 0 {
                     self.schedule.voted.insert(batch);
                 }
+                is_valid &= !tracked.needs_plain_answers;
+            }
+            if is_valid && let Some(tracked) = self.batches.get_mut(&first_batch) {
+                tracked.encrypted_answers.used_keys.push(holder);
             }
         }
     }
@@ -127,6 +133,9 @@ impl Auditor {
 impl TrackedBatch {
     /// Returns the key that the latest quorum of shares gives, if the share of `witness` is new.
     fn add_key_share(&mut self, witness: FirmId, release: &KeyRelease) -> Option<AnswerKey> {
+        if self.encrypted_answers.used_keys.contains(&release.holder) {
+            return None;
+        }
         let ordering = self
             .ordering
             .as_ref()
@@ -147,9 +156,10 @@ impl TrackedBatch {
         while let Some(&ciphertext) = ciphertexts.last() {
             let index = (ciphertext.position - batch) as usize;
             if !shares.outcomes.indices().contains(index) {
-                // The holder is not blamed for an error, since a witness can falsify its key.
+                // A witness can falsify the key, so only the holder's plain answer can get it blamed.
                 let answer = key.apply_keystream(ciphertext);
                 let Ok(is_evaluated) = shares.add_answer(index, holder, &answer.bytes) else {
+                    self.needs_plain_answers = true;
                     break;
                 };
                 evaluated_count += u64::from(is_evaluated);

@@ -132,7 +132,8 @@ impl Auditor {
         receipts: Vec<(u64, Acceptance)>,
     ) {
         for (batch, receipt @ Acceptance { proof_root, .. }) in receipts {
-            let Some(tracked) = self.batches.get_mut(&batch) else { continue };
+            let tracked = self.batches.get_mut(&batch).filter(|it| it.acceptance != Some(receipt));
+            let Some(tracked) = tracked else { continue };
             let witnesses = tracked.ordering.as_ref().map(|ordering| &ordering.context.witnesses);
             let Some(witnesses) = witnesses.filter(|all| all.contains(&witness)) else { continue };
             let quorum = get_witness_quorum(witnesses.len());

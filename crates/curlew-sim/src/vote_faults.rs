@@ -83,10 +83,12 @@ impl Simulation {
                 || !self.is_honest(id)
         };
         let witness_count = witnesses.count();
-        let holder_count = truth.list_holders(index).into_iter().filter(is_storing).count();
         if witness_count >= get_witness_quorum(self.network().voting_firms().len()) {
             self.monitor.receipted_count += 1;
-        } else if holder_count < PROMISED_THRESHOLD {
+            return;
+        }
+        let holder_count = truth.list_holders(index).into_iter().filter(is_storing).count();
+        if holder_count < PROMISED_THRESHOLD {
             let description = format!(
                 "the votes of served position {position} are at {witness_count} witnesses and {holder_count} holders"
             );

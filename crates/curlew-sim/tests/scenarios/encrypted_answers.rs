@@ -3,7 +3,7 @@
 use curlew_api::Wait;
 use curlew_crypto::Digest;
 use curlew_messages::answer_key::{KeyDeposit, KeyShare};
-use curlew_messages::genesis::FirmId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_sim::{Config, Fault, Simulation};
@@ -97,4 +97,29 @@ fn false_key_shares_blame_no_holder_and_leave_the_verdict_to_plain_answers() {
         assert!(simulation.get_auditor(id).unwrap().statistics().invalid_answer_counts.is_empty());
     }
     assert_clean(simulation);
+}
+
+#[test]
+fn holders_that_have_decrypted_the_outcome_send_no_plain_answer() {
+    let mut simulation = start_simulation(Config { max_link_delay_ms: 1, ..Config::new(0, 12) });
+    let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Answers(_)));
+    complete_payment(&mut simulation, MEMBER);
+    simulation.run_for(2000);
+    assert_eq!((count_evaluations(&simulation), frames.borrow().len()), (7, 0));
+    assert_clean(simulation);
+}
+
+#[test]
+fn plain_answer_of_a_holder_without_keys_makes_the_others_send_theirs() {
+    for keyless_count in 1..=7 {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        simulation.set_frame_filter(move |_, recipient, frame| match codec::decode(frame) {
+            Ok(Message::KeyReleases(_)) => recipient >= NodeId::Auditor(AuditorId(keyless_count)),
+            message => !matches!(message, Ok(Message::GetAnswers(_))),
+        });
+        order_and_stall(&mut simulation, 1);
+        simulation.run_for(500);
+        assert_eq!(count_evaluations(&simulation), 7, "keyless_count {keyless_count}");
+        assert_clean(simulation);
+    }
 }

@@ -106,7 +106,9 @@ fn signed_reports_with_values_out_of_range_do_no_harm() {
 #[test]
 fn auditor_verifies_relays_only_from_the_dealer_and_until_one_is_forged() {
     let mut simulation = start_simulation(Config::new(0, 7));
-    drop_receipts(&mut simulation);
+    capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Receipts(_) | Message::KeyReleases(_))
+    });
     let payment = submit_payment(&mut simulation, MEMBER);
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
     let relays =

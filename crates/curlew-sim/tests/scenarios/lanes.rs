@@ -50,7 +50,7 @@ fn block_involves_one_auditor_of_each_firm_however_large_the_firms_are() {
     let mut simulation =
         start_simulation(Config { auditor_counts: vec![9; 7], ..Config::new(0, 7) });
     let traffic = capture_frames(&mut simulation, true, |message| {
-        matches!(message, Message::Deal(_) | Message::Answers(_))
+        matches!(message, Message::Deal(_) | Message::EncryptedAnswers(_) | Message::Answers(_))
     });
     let stall = simulation.begin_fault(Fault::LedgerStall);
     let payments = submit_payments(&mut simulation);

@@ -80,6 +80,7 @@ fn holders_answer_with_nine_receipts_and_not_with_eight() {
         let captured = answers.clone();
         simulation.set_frame_filter(move |sender, recipient, frame| match codec::decode(frame) {
             Ok(Message::Receipts(_)) => !silent.contains(&sender),
+            Ok(Message::KeyReleases(_)) => false,
             Ok(Message::Answers(_)) => {
                 captured.borrow_mut().push((sender, recipient, frame.clone()));
                 true
