@@ -163,7 +163,9 @@ impl VerdictQueries {
         if queried.unserved.contains(index) {
             return Some(state);
         }
-        let is_unknown = queried.deadline.is_none() && !queried.votes.indices.contains(index);
+        // Only absent holders make a verdict unknown. A running ledger soon has what its witnesses store.
+        let is_unknown = queried.deadline.is_none()
+            && (queried.receipts.unreceipted - queried.votes.indices).contains(index);
         is_unknown.then_some(PaymentState::VerdictUnknown { position, policy_version })
     }
 

@@ -232,7 +232,7 @@ fn one_witness_returns_the_votes_that_all_holders_and_eight_witnesses_deny() {
     set_filter(&mut simulation, informed.clone());
     for _ in 0..50 {
         simulation.run_for(200);
-        assert_eq!(look_up_state(&mut simulation), None);
+        assert_eq!(request_states(&mut simulation, GATEWAY, payment), [None; 2]);
     }
     set_filter(&mut simulation, informed[1..].to_vec());
     simulation.run_for(5000);
