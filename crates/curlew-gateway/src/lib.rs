@@ -407,10 +407,9 @@ impl Gateway {
         self.timers.set(Timer::Tick, 0);
     }
 
-    /// Makes the gateway commit to `byte_count` bytes of shares without having measured its link.
-    #[cfg(feature = "byzantine")]
-    pub fn set_initial_window(&mut self, byte_count: usize) {
-        self.submissions.set_initial_window(byte_count);
+    /// Makes the gateway assume an uplink of `megabits_per_second` whenever it has no recent measurement.
+    pub fn set_uplink_rate(&mut self, megabits_per_second: u32) {
+        self.submissions.set_uplink_rate(megabits_per_second);
     }
 
     fn send_claim(&mut self, now_ms: u64) {

@@ -186,6 +186,11 @@ pub trait GatewayBackend: Send + Sync + 'static {
         false
     }
 
+    /// Waits for a short time if the process has just started and admits no payment yet.
+    fn wait_for_startup(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// Makes the first states of later submissions at least those that any of the member's gateway
     /// processes has reported. It precedes a submission whose response shows pending payments.
     fn synchronize_states(&self) -> impl Future<Output = Result<(), BackendError>> + Send {

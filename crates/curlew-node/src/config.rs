@@ -121,6 +121,10 @@ pub struct GatewayConfig {
     /// about its parties. All of the member's processes need the same value.
     #[serde(default = "size_class::get_default", with = "size_class")]
     pub size_class: SizeClass,
+    /// The rate at which this process can always send to the auditors. Without it, the process measures its
+    /// uplink after each start and each idle period, which delays a first burst by one round.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_megabits_per_second: Option<std::num::NonZeroU32>,
     /// Present if the member runs several gateway processes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<ReplicaAddresses>,

@@ -283,11 +283,16 @@ impl Simulation {
 
     /// Lets the running process `gateway` commit to thousands of payments at once, as it does under steady load.
     pub fn open_window(&mut self, gateway: NodeId) {
+        self.set_uplink_rate(gateway, 10_000);
+    }
+
+    /// Gives the running process `gateway` the setting `uplink_megabits_per_second`.
+    pub fn set_uplink_rate(&mut self, gateway: NodeId, megabits_per_second: u32) {
         self.get_gateway_node(gateway)
             .machine
             .as_mut()
             .expect(PROCESS_RUNS)
-            .set_initial_window(1 << 30);
+            .set_uplink_rate(megabits_per_second);
     }
 
     /// Does what SIGTERM does to `gateway`, unless it is down.

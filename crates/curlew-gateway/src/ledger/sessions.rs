@@ -125,7 +125,8 @@ impl LedgerView {
             Session::Opening if self.is_replicated() => {
                 Takeover { shards: ShardSet::default(), failed_replicas: vec![own] }
             }
-            Session::Opening => Takeover { shards: ShardSet::ALL, failed_replicas: Vec::new() },
+            // Nobody can deal the earlier process's batches, so they need not wait for their deadline.
+            Session::Opening => Takeover { shards: ShardSet::ALL, failed_replicas: vec![own] },
         };
         if shards.is_empty() && self.session != Session::Opening {
             return self.ownership.claim_start_ms = None;

@@ -90,6 +90,8 @@ pub(super) struct UplinkTimeout {
 pub(super) struct CongestionController {
     acceptance_timeout_ms: u64,
     initial_bytes: f64,
+    /// An unused window decays to this size.
+    idle_bytes: f64,
     window_bytes: f64,
     /// By first position.
     flights: BTreeMap<u64, Flight>,
@@ -106,6 +108,7 @@ impl CongestionController {
         Self {
             acceptance_timeout_ms,
             initial_bytes,
+            idle_bytes: initial_bytes,
             window_bytes: initial_bytes,
             flights: BTreeMap::new(),
             round_trips: RoundTrips::default(),
@@ -115,9 +118,12 @@ impl CongestionController {
         }
     }
 
-    #[cfg(feature = "byzantine")]
-    pub(super) fn set_initial_window(&mut self, byte_count: usize) {
-        (self.initial_bytes, self.window_bytes) = (byte_count as f64, byte_count as f64);
+    /// Opens the window as a batch would that has proved this rate. Delays still shrink it as far as without that.
+    pub(super) fn set_uplink_rate(&mut self, megabits_per_second: u32) {
+        let bytes_per_ms = f64::from(megabits_per_second) * 125.0;
+        self.idle_bytes = (bytes_per_ms * JUMP_DURATION_MS).min(MAX_WINDOW_BYTES);
+        self.initial_bytes = self.initial_bytes.min(self.idle_bytes);
+        self.window_bytes = self.idle_bytes;
     }
 
     pub(super) fn window_bytes(&self) -> usize {
@@ -253,7 +259,7 @@ impl CongestionController {
         list_holders: impl Fn(u64) -> Option<BTreeSet<AuditorId>>,
     ) -> BTreeSet<AuditorId> {
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
-        let used_bytes = self.initial_bytes.max(2.0 * self.count_bytes_in_flight(unordered_bytes));
+        let used_bytes = self.idle_bytes.max(2.0 * self.count_bytes_in_flight(unordered_bytes));
         let unused_bytes = (self.window_bytes - used_bytes).max(0.0);
         self.window_bytes -=
             unused_bytes * (1.0 - (-(elapsed_ms as f64) / IDLE_HALF_LIFE_MS).exp2());

@@ -73,9 +73,8 @@ impl Submissions {
         }
     }
 
-    #[cfg(feature = "byzantine")]
-    pub(crate) fn set_initial_window(&mut self, byte_count: usize) {
-        self.congestion.set_initial_window(byte_count);
+    pub(crate) fn set_uplink_rate(&mut self, megabits_per_second: u32) {
+        self.congestion.set_uplink_rate(megabits_per_second);
     }
 
     pub(crate) fn get_window_bytes(&self) -> usize {

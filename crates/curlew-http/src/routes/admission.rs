@@ -49,6 +49,7 @@ pub(super) async fn admit_payments<B: GatewayBackend>(
     query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<Admission, ApiError> {
+    gateway.backend.wait_for_startup().await;
     let body = Arc::new(body);
     let admit = || admit_by_present_view(gateway, body.clone(), query, is_streamed);
     let admission = admit().await?;

@@ -184,6 +184,15 @@ async fn outage_gets_503_with_reason() {
 }
 
 #[tokio::test]
+async fn submission_waits_for_a_backend_that_is_starting() {
+    let fixture = Fixture::start().await;
+    fixture.backend.lock_state().outage = Some("starting");
+    fixture.backend.lock_state().is_starting = true;
+    let response = fixture.send_post("/v1/payments?wait=none", &build_payments(1)).await;
+    assert!(response.status().is_success(), "{}", response.status());
+}
+
+#[tokio::test]
 async fn stalled_backend_gets_503() {
     let limits = Limits { backend_timeout: Duration::from_millis(20), ..Limits::default() };
     let fixture = Fixture::start_with_limits(limits).await;

@@ -44,6 +44,9 @@ use super::policy_archive::PolicyArchive;
 use super::{advices, certificates, reaudits};
 use crate::process::Identity;
 
+/// For this long after the start, a submission waits for readiness. A 503 would cost its client 1 to 2 s.
+const STARTUP_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
+
 pub(super) const NO_LEDGER_REASON: &str = "no ledger node has been reached";
 
 #[derive(Clone)]
@@ -60,6 +63,7 @@ pub(super) struct Backend {
     pub(super) commitments: Arc<CommitmentCopy>,
     pub(super) backfill: Arc<super::backfill::Backfill>,
     pub(super) staleness: super::staleness::Staleness,
+    pub(super) started_at: tokio::time::Instant,
 }
 
 pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
@@ -244,6 +248,14 @@ impl GatewayBackend for Backend {
 
     fn has_replicas(&self) -> bool {
         matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
+    }
+
+    async fn wait_for_startup(&self) {
+        if self.driver.readiness.borrow().is_err() {
+            let mut readiness = self.driver.readiness.clone();
+            let deadline = self.started_at + STARTUP_WAIT;
+            _ = tokio::time::timeout_at(deadline, readiness.wait_for(Result::is_ok)).await;
+        }
     }
 
     async fn synchronize_states(&self) -> Result<(), BackendError> {

@@ -129,9 +129,12 @@ async fn serve_gateway(
     let Storage { index, nonce, .. } = storage.clone();
     let network = identity.network.clone();
     let replicas = config.to_replica_config()?;
-    let gateway =
+    let mut gateway =
         Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?
             .with_size_class(config.size_class);
+    if let Some(rate) = config.uplink_megabits_per_second {
+        gateway.set_uplink_rate(rate.get());
+    }
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();
@@ -175,6 +178,7 @@ async fn serve_gateway(
         commitments: Arc::default(),
         backfill: Arc::default(),
         staleness,
+        started_at: tokio::time::Instant::now(),
         identity,
         keys,
         driver: handle.clone(),

@@ -133,6 +133,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
             advice_mirror_directory: data_root.is_none().then(|| "advice-mirror".into()),
             thread_count: get_default_thread_count(),
             size_class: SizeClass::DEFAULT,
+            uplink_megabits_per_second: None,
             replicas: (gateways.len() > 1).then(|| ReplicaAddresses {
                 index,
                 listen_address: link.listen_address,

@@ -149,3 +149,28 @@ fn payments_are_refused_if_the_uplink_cannot_send_one_in_time() {
         assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).is_transient_refusal());
     }
 }
+
+#[test]
+fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
+    let durations_ms = [None, Some(1000)].map(|configured_rate| {
+        let mut simulation = start_with_uplink(1000.0, 100, 1);
+        configured_rate.inspect(|&rate| simulation.set_uplink_rate(GATEWAY, rate));
+        simulation.run_for(20_000);
+        let payments = simulation.submit_payments(MEMBER, 500, 0);
+        let duration_ms = wait_for_verdicts(&mut simulation, &payments);
+        assert_eq!(count_refused_attempts(&simulation), 0);
+        assert_clean(simulation);
+        duration_ms
+    });
+    // A further ordering takes 5 one-way delays.
+    assert!(durations_ms[1] + 250 <= durations_ms[0], "{durations_ms:?}");
+}
+
+#[test]
+fn configured_uplink_rate_that_is_too_high_refuses_no_payment() {
+    let mut simulation = start_with_uplink(10.0, 30, 1);
+    simulation.set_uplink_rate(GATEWAY, 1000);
+    let payments = simulation.submit_payments(MEMBER, 500, 0);
+    wait_for_verdicts(&mut simulation, &payments);
+    assert_clean(simulation);
+}

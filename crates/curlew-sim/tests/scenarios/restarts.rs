@@ -5,7 +5,7 @@ use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
-use curlew_sim::{Config, DiskState, Fault, Simulation};
+use curlew_sim::{Config, DiskState, Fault, LinkConditions, Simulation};
 
 use crate::support::*;
 
@@ -34,19 +34,26 @@ fn gateway_with_an_empty_disk_finds_its_payment_by_its_tag() {
 
 #[test]
 fn gateway_resolves_its_undecided_batch_before_it_retries() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    // The two paused holders complete the acceptance only after the restart.
-    let pauses =
-        [0, 1].map(|id| simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(id)))));
-    let payment = submit_payment(&mut simulation, MEMBER);
-    simulation.run_for(300);
-    assert_eq!(simulation.list_storing_auditors(1, 0).len(), 5);
-    restart_gateway(&mut simulation);
-    simulation.run_for(1500);
-    assert!(!simulation.get_gateway(MEMBER).unwrap().has_complete_index());
-    pauses.into_iter().for_each(|pause| simulation.end_fault(pause));
-    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_position(), Some(1));
-    assert_accepted_once(simulation, payment);
+    for is_refused in [false, true] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        // The two paused holders return only after the new session has opened.
+        let pauses =
+            [0, 1].map(|id| simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(id)))));
+        let payment = submit_payment(&mut simulation, MEMBER);
+        simulation.run_for(300);
+        assert_eq!(simulation.list_storing_auditors(1, 0).len(), 5);
+        restart_gateway(&mut simulation);
+        assert!(simulation.run_until(TIMEOUT_MS, |it| {
+            let (gateway, is_closed) =
+                (it.get_gateway(MEMBER).unwrap(), it.batches()[&1].is_closed);
+            assert!(is_closed || !gateway.has_complete_index());
+            !gateway.get_owned_shards().is_empty() && is_closed == is_refused
+        }));
+        pauses.into_iter().for_each(|pause| simulation.end_fault(pause));
+        let actual = wait_for_state(&mut simulation, payment, Wait::Verdict).get_position();
+        assert_eq!(actual, Some(if is_refused { 2 } else { 1 }));
+        assert_accepted_once(simulation, payment);
+    }
 }
 
 #[test]
@@ -111,6 +118,35 @@ fn accepted_payments_get_verdicts_after_every_node_loses_power() {
         simulation.end_all_faults();
         let state = wait_for_state(&mut simulation, payments[0], Wait::Verdict);
         assert_eq!(state.get_position(), position, "seed {seed}");
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn payments_of_a_killed_gateway_have_their_verdicts_within_2_s_of_its_start() {
+    for seed in 0..8 {
+        let link_conditions = LinkConditions { delay_ms: 15, ..LinkConditions::default() };
+        let config = Config { link_conditions, max_link_delay_ms: 1, ..Config::new(seed, 12) };
+        let mut simulation = start_simulation(config);
+        simulation.run_for(5000);
+        let payments = Vec::from_iter((0..30).map(|_| {
+            simulation.run_for(10);
+            submit_payment(&mut simulation, MEMBER)
+        }));
+        let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+        simulation.end_fault(crash);
+        let start_ms = simulation.now_ms();
+        assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
+        payments.iter().for_each(|&payment| simulation.resubmit_payment(payment));
+        for &payment in &payments {
+            let state = wait_for_state(&mut simulation, payment, Wait::Verdict);
+            assert!(state.get_outcome().is_some(), "seed {seed}: {state:?}");
+        }
+        let duration_ms = simulation.now_ms() - start_ms;
+        assert!(duration_ms <= 2000, "seed {seed}: {duration_ms} ms");
+        assert!(simulation.batches().values().any(|it| it.get_accepted().is_empty()));
+        simulation.run_for(5000);
+        assert_eq!(count_accepted(&simulation), payments.len());
         assert_clean(simulation);
     }
 }

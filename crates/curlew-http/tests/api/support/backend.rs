@@ -24,6 +24,8 @@ struct Entry {
 pub struct State {
     /// The reason for which the backend is not ready.
     pub outage: Option<&'static str>,
+    /// Whether `wait_for_startup` ends the outage.
+    pub is_starting: bool,
     /// The number of submissions that will still fail with `Overloaded`.
     pub overload_count: usize,
     /// Whether `get_status` never returns.

@@ -35,6 +35,13 @@ impl GatewayBackend for TestBackend {
         }
     }
 
+    async fn wait_for_startup(&self) {
+        let mut state = self.lock_state();
+        if state.is_starting {
+            state.outage = None;
+        }
+    }
+
     fn has_replicas(&self) -> bool {
         self.lock_state().has_replicas
     }
