@@ -287,3 +287,32 @@ tests:
           - exp_labels: { severity: critical, instance: faulty }
             exp_annotations:
               summary: 'The ledger certifies no segments, so it prunes no blocks. The log of faulty or another ledger node has the cause.'
+  - interval: 1m
+    input_series:
+      - { series: 'curlew_stage_duration_seconds_bucket{instance="normal",stage="ordering",le="0.5"}', values: 0+100x40 }
+      - { series: 'curlew_stage_duration_seconds_bucket{instance="normal",stage="ordering",le="+Inf"}', values: 0+100x40 }
+      - { series: 'curlew_stage_duration_seconds_bucket{instance="faulty",stage="ordering",le="1.0"}', values: 0+50x40 }
+      - { series: 'curlew_stage_duration_seconds_bucket{instance="faulty",stage="ordering",le="+Inf"}', values: 0+100x40 }
+    alert_rule_test:
+      - alertname: CurlewStageSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: faulty, stage: ordering }
+            exp_annotations:
+              summary: 'At faulty, payments wait in the stage ordering. "curlew diagnose" names the cause.'
+  - interval: 1m
+    input_series:
+      - { series: 'curlew_excluded_node{node="normal"}', values: 0x40 }
+      - { series: 'curlew_slow_node{node="normal"}', values: 0x27 1 0x12 }
+      - { series: 'curlew_excluded_node{node="faulty"}', values: 1x40 }
+      - { series: 'curlew_slow_node{node="needed"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: CurlewNodeSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: faulty }
+            exp_annotations:
+              summary: 'faulty is slower than its peers. "curlew diagnose" names the stage and the cause.'
+          - exp_labels: { severity: warning, node: needed }
+            exp_annotations:
+              summary: 'needed is slower than its peers. "curlew diagnose" names the stage and the cause.'

@@ -50,6 +50,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'More than 1% of the verdicts at {{ $labels.instance }} take over 2 s.'
+      - alert: CurlewStageSlow
+        expr: histogram_quantile(0.9, rate(curlew_stage_duration_seconds_bucket{stage!="audit"}[5m])) > 0.75
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'At {{ $labels.instance }}, payments wait in the stage {{ $labels.stage }}. "curlew diagnose" names the cause.'
+      - alert: CurlewNodeSlow
+        expr: max by (node) (curlew_excluded_node) > 0 or avg by (node) (avg_over_time(curlew_slow_node[5m])) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.node }} is slower than its peers. "curlew diagnose" names the stage and the cause.'
       - alert: CurlewPaymentsStalled
         expr: curlew_pending_payments > 0 and increase(curlew_verdicts_total[2m]) == 0
         for: 1m

@@ -44,6 +44,8 @@ impl ReplyKey {
             | Message::SilentAuditors { request_id, .. }
             | Message::GetVersions { request_id }
             | Message::Versions { request_id, .. }
+            | Message::GetDiagnosis { request_id }
+            | Message::Diagnosis { request_id, .. }
             | Message::GetLeaves { request_id, .. }
             | Message::Leaves { request_id, .. }
             | Message::GetReauditVotes(VoteRequest { request_id, .. })

@@ -7,6 +7,7 @@
 mod advice_counters;
 mod anonymity_set;
 mod client;
+mod diagnoses;
 mod queries;
 mod segments;
 mod session;

@@ -15,6 +15,7 @@ pub mod certificate;
 pub mod codec;
 pub mod compat;
 pub mod confirmation;
+pub mod diagnosis;
 mod draw;
 pub mod entry;
 pub mod evidence;

@@ -400,6 +400,20 @@ pub enum Message<'a> {
         /// The report.
         report: VersionReport,
     },
+    /// From an operator to a ledger node: asks what it observes of the other nodes.
+    #[tag(65)]
+    GetDiagnosis {
+        /// Repeated in the reply.
+        request_id: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetDiagnosis`], unverified.
+    #[tag(66)]
+    Diagnosis {
+        /// The request.
+        request_id: u64,
+        /// The observations.
+        diagnosis: crate::diagnosis::Diagnosis,
+    },
     /// From a gateway to an auditor: the sender's local time. The reply shows that every earlier frame of the
     /// connection has arrived.
     #[tag(57)]

@@ -17,6 +17,7 @@ macro_rules! print_notice {
 pub mod campaigns;
 pub mod day_phases;
 pub mod deployment;
+pub mod diagnosis;
 pub mod firm_page;
 pub mod gateways;
 pub mod ledger_reader;

@@ -102,6 +102,18 @@ impl HeartbeatMonitor {
         }
     }
 
+    /// Returns the condition of `auditor`, whether or not this node reports it.
+    pub(super) fn get_condition(
+        &self,
+        now_ms: u64,
+        network: &Network,
+        auditor: AuditorId,
+    ) -> Option<Condition> {
+        let progress = self.auditors.get(usize::from(auditor.0)).copied();
+        let timeout_ms = get_heartbeat_timeout_ms(network);
+        progress.unwrap_or(AuditorProgress::new(0)).get_condition(now_ms, timeout_ms, None)
+    }
+
     /// Returns the silent auditors of `network`, however many they are. An auditor without a record has
     /// made no progress since the server's start, at time 0.
     pub(super) fn list_silent_auditors(&self, now_ms: u64, network: &Network) -> Vec<AuditorId> {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod confirmations;
+mod diagnosis;
 mod feed;
 mod heartbeats;
 mod host;
@@ -36,6 +37,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 
 use self::admission::{EntryQuota, describe_source, is_author};
+use self::diagnosis::Observations;
 use self::heartbeats::HeartbeatMonitor;
 pub use self::host::{Archive, Host};
 use self::maintenance_blocks::MaintenanceBlocks;
@@ -78,6 +80,7 @@ pub struct Server<H> {
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
     slow_auditors: SlowAuditors,
+    observations: Observations,
     lateness_reporter: Reporter<SlowNodes>,
     confirmed_height: u64,
     /// The announcements of the latest block that had any.
@@ -100,6 +103,7 @@ impl<H: Host> Server<H> {
             audiences,
             heartbeats,
             slow_auditors: SlowAuditors::default(),
+            observations: Observations::default(),
             lateness_reporter: Reporter::new(firm, keystore, EntryBody::Lateness),
             confirmed_height: 0,
             peers,
@@ -119,6 +123,7 @@ impl<H: Host> Server<H> {
     /// Handles the start or the end of a connection. Either ends the subscription of `peer`.
     pub fn handle_connection(&mut self, now_ms: u64, peer: NodeId, is_connected: bool) {
         self.replace_subscription(peer, None);
+        self.observations.record_connection(peer, is_connected);
         if let (NodeId::Auditor(auditor), false) = (peer, is_connected) {
             self.heartbeats.handle_disconnection(now_ms, auditor);
             self.report_liveness(now_ms);
@@ -159,7 +164,15 @@ impl<H: Host> Server<H> {
                 let NodeId::Auditor(auditor) = peer else { return };
                 self.heartbeats.handle_heartbeat(now_ms, auditor, height);
                 self.slow_auditors.handle_heartbeat(now_ms, auditor, delays);
+                self.observations.record_heartbeat(auditor, delays);
                 self.report_liveness(now_ms);
+            }
+            Message::GetDiagnosis { request_id }
+                if matches!(peer.to_identity(), NodeId::Operator(_)) =>
+            {
+                let reply =
+                    Message::Diagnosis { request_id, diagnosis: self.create_diagnosis(now_ms) };
+                self.host.send_frame(peer, reply.to_frame());
             }
             Message::GetSilentAuditors { request_id } => {
                 let auditors =
@@ -187,6 +200,7 @@ impl<H: Host> Server<H> {
 
     /// Handles the output of [`Witness::poll_timings`](crate::witness::Witness::poll_timings).
     pub fn handle_timings(&mut self, now_ms: u64, timings: &[BatchTiming]) {
+        timings.iter().for_each(|timing| self.observations.record_timing(timing));
         self.slow_auditors.handle_timings(now_ms, &self.host.get_network(), timings);
     }
 

@@ -14,6 +14,7 @@ use curlew_messages::advice_counter::{CounterSwap, CounterWrites};
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::block::SignedResult;
 use curlew_messages::codec;
+use curlew_messages::diagnosis::Diagnosis;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
 use curlew_messages::upgrade::{DisputedResult, VersionReport};
@@ -27,6 +28,9 @@ use super::time_gate::TimeGate;
 use crate::advice_counters::CounterStore;
 use crate::links::relay_frame;
 use crate::process::Clock;
+
+/// The least time between two updates of the metrics of other nodes.
+const DIAGNOSIS_INTERVAL_MS: u64 = 2000;
 
 pub(super) struct ProcessHost {
     pub(super) advice_counters: CounterStore,
@@ -45,8 +49,10 @@ pub(super) async fn run_server(
     mut events: Events<NodeId>,
     mut announcements: watch::Receiver<AnnouncementFrames>,
     mut timings: mpsc::Receiver<Vec<BatchTiming>>,
+    diagnoses: watch::Sender<Diagnosis>,
 ) {
     let (clock, mut heights) = (Clock::start(), server.host().consensus.watch_height());
+    let mut diagnosis_due_ms = 0;
     loop {
         tokio::select! {
             Some(event) = events.recv() => match event {
@@ -66,6 +72,10 @@ pub(super) async fn run_server(
                     server.handle_timings(clock.now_ms(), &timings);
                 }
                 server.handle_height(clock.now_ms(), height).await;
+                if clock.now_ms() >= diagnosis_due_ms {
+                    diagnosis_due_ms = clock.now_ms() + DIAGNOSIS_INTERVAL_MS;
+                    diagnoses.send_replace(server.create_diagnosis(clock.now_ms()));
+                }
             }
             else => return,
         }

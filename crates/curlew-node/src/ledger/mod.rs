@@ -4,6 +4,7 @@ mod activation;
 mod history_marker;
 mod host;
 mod metrics;
+mod observation_metrics;
 mod peers;
 mod policies;
 mod segments;
@@ -101,6 +102,10 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let serve = |consensus: Handle| async move {
         let mut registry = Registry::default();
         metrics::LedgerMetrics::register(&mut registry, status.clone(), network.clone());
+        let (diagnosis_sender, diagnosis) = watch::channel(Default::default());
+        let observations =
+            observation_metrics::ObservationMetrics { diagnosis, network: network.clone() };
+        registry.sub_registry_with_prefix("curlew").register_collector(Box::new(observations));
         let (endpoint, events) =
             start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
         let metrics_source = consensus.clone();
@@ -160,6 +165,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             events,
             announcements,
             timings,
+            diagnosis_sender,
         ));
         tokio::select! {
             Err(error) = witness => Err(error),

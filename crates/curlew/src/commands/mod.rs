@@ -12,6 +12,7 @@ mod day;
 mod day_totals;
 mod demo;
 mod deployment;
+mod diagnose;
 mod firm;
 mod generate;
 mod holders;
@@ -103,6 +104,8 @@ enum Command {
     Protocol(protocol::ProtocolCommand),
     /// Show the ledger's roster, resharing campaigns, pending policy changes and motions
     Status(arguments::OperatorArguments),
+    /// Name the slow or unreachable parties, and the stage in which payments wait for them
+    Diagnose(diagnose::DiagnoseArguments),
     /// Let checkpoints continue without transactions that have lost their holders
     WriteOff(write_off::WriteOffArguments),
     /// Evaluate a file of payments in their member's gateway, and submit nothing
@@ -248,6 +251,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Schedule(command) => schedule::run_schedule_command(command, table).await,
         Command::Protocol(command) => protocol::run_protocol_command(command, table).await,
         Command::WriteOff(arguments) => write_off::run_write_off(arguments, table).await,
+        Command::Diagnose(arguments) => diagnose::run_diagnose(arguments, table).await,
         Command::Status(arguments) => maintenance::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))
         | Command::Ledger(_)

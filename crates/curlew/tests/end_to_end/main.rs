@@ -13,6 +13,7 @@ mod data_directories;
 mod days;
 mod demo;
 mod deployment;
+mod diagnose;
 mod disk_renewal;
 mod distance;
 mod final_facts;
