@@ -25,6 +25,6 @@ pub use extension::Extension;
 pub use field::{Element, MODULUS};
 pub use hash::{Digest, Hasher};
 pub use keystore::{Keystore, KeystoreError, Secret, SoftwareKeystore};
-pub use prg::expand_key;
+pub use prg::{IndexedPrg, expand_key};
 pub use seat::{COMMITTEE_SIZE, Seat, SeatError, THRESHOLD};
 pub use signature::{InvalidSignature, PublicKey, Signature, SignedDigest};

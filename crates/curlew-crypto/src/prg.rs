@@ -5,6 +5,7 @@ mod vaes;
 
 use aes::Aes256Enc;
 use aes::cipher::{KeyIvInit, StreamCipher};
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 
 use crate::vector::vectorize;
 use crate::{Element, MODULUS, Secret};
@@ -22,6 +23,31 @@ pub fn expand_key(key: &Secret, words: &mut [Element]) {
 fn expand_portably(key: &Secret, words: &mut [Element]) {
     let mut cipher = ctr::Ctr32LE::<Aes256Enc>::new(key.expose().into(), &[0; 16].into());
     sample_words(|bytes| cipher.write_keystream(bytes), words);
+}
+
+/// An independent pseudorandom word sequence for each index, all from one key schedule. It suits short
+/// sequences, for which the backend of [`expand_key`] spends most of its time on copying round keys.
+pub struct IndexedPrg(EncryptingKey);
+
+impl IndexedPrg {
+    /// Creates the generator of `key`, which serves no other purpose.
+    pub fn new(key: &Secret) -> Self {
+        let key = UnboundCipherKey::new(&AES_256, key.expose()).and_then(EncryptingKey::ctr);
+        Self(key.expect("a secret has the length of an AES-256 key"))
+    }
+
+    /// Fills `words` with the sequence of `index`.
+    #[inline]
+    pub fn expand(&self, index: u64, words: &mut [Element]) {
+        let mut counter = u128::from(index) << 64;
+        let read_stream = |bytes: &mut [u8]| {
+            bytes.fill(0);
+            let context = EncryptionContext::Iv128(counter.to_be_bytes().into());
+            self.0.less_safe_encrypt(bytes, context).expect("the context is that of CTR mode");
+            counter += bytes.len().div_ceil(16) as u128;
+        };
+        sample_words(read_stream, words);
+    }
 }
 
 /// Takes 61 bits from every 8 bytes of a stream and skips those that equal the modulus.
@@ -54,6 +80,19 @@ mod tests {
     use std::io::Read;
 
     use super::*;
+
+    #[test]
+    fn sequences_of_different_indices_share_no_word() {
+        let generator = IndexedPrg::new(&Secret::from([7; 32]));
+        let sequences = [0, 1, 2, 1 << 32, u64::MAX].map(|index| {
+            let (mut words, mut prefix) = ([Element::ZERO; 200], [Element::ZERO; 3]);
+            generator.expand(index, &mut words);
+            generator.expand(index, &mut prefix);
+            assert_eq!(prefix, words[..3]);
+            words.map(Element::value)
+        });
+        assert_eq!(std::collections::BTreeSet::from_iter(sequences.concat()).len(), 1000);
+    }
 
     #[test]
     fn words_equal_to_the_modulus_are_skipped_in_order() {

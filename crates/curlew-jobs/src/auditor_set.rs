@@ -5,6 +5,7 @@ use curlew_messages::genesis::AuditorId;
 pub(crate) struct AuditorSet(Vec<bool>);
 
 impl AuditorSet {
+    #[inline]
     pub(crate) fn contains(&self, auditor: AuditorId) -> bool {
         self.0.get(usize::from(auditor.0)).copied().unwrap_or(false)
     }

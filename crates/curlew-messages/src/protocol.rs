@@ -219,6 +219,12 @@ define_protocol_config! {
     repeats_drains: bool = false, V3 => true, V4 => false;
     /// A row moves as `unverified` if its tag checks have given no result for long.
     moves_rows_after_aborts: bool = true, V4 => false;
+    /// A large job checks sums over all its rows, and checks each row only if that fails.
+    checks_reshared_sums: bool = false, V4 => true;
+    /// How long a campaign skips that check after it has failed, since a liar can make it time out.
+    sum_check_pause_ms: u64 = 60_000;
+    /// The most jobs of one campaign, if they do not slow each other down.
+    max_reshare_job_count: u64 = 4, V4 => 16;
 
     // Re-audits.
 

@@ -150,6 +150,9 @@ impl Simulation {
                     _ => stored.unverified = positions,
                 }
             }
+            PostBody::Reshare(ResharePost::SumsChecked(counter)) => {
+                *counter = counter.xor(Some(Default::default()));
+            }
             PostBody::Reshare(ResharePost::TagsChecked(results)) => {
                 *results = TagResults {
                     passed: positions,

@@ -15,6 +15,8 @@ use crate::auditor_set::AuditorSet;
 use crate::job::Job;
 use crate::vault::{Row, RowInfo};
 
+pub(super) const FINGERPRINT_BYTES: usize = 16;
+
 /// Some of the seats of a committee, with their auditors.
 pub(super) type Seats = ArrayVec<(Seat, AuditorId), COMMITTEE_SIZE>;
 
@@ -44,8 +46,9 @@ impl Description {
 /// A row that this auditor holds and that the plan moves.
 pub(super) struct OldRow {
     pub(super) row: Row,
+    /// The holders that take part.
+    pub(super) holders: Seats,
     pub(super) dealers: Dealers,
-    pub(super) new_committee: Committee,
 }
 
 pub(super) struct Assignment<'a> {
@@ -121,7 +124,7 @@ impl<'a> Assignment<'a> {
     }
 
     /// Hashes an encoded [`Description`].
-    pub(super) fn compute_fingerprint(&self, description: &[u8]) -> [u8; 16] {
+    pub(super) fn compute_fingerprint(&self, description: &[u8]) -> [u8; FINGERPRINT_BYTES] {
         let digest = Hasher::new("reshare/row").chain(self.beacon).chain(description).finish();
         *digest.0.first_chunk().expect("a digest has 32 bytes")
     }
@@ -194,12 +197,11 @@ impl<'a> Assignment<'a> {
         self.placement.get_committee(position)
     }
 
-    /// Returns a planned `row` with its holders, if this auditor is one of at least 4.
-    pub(super) fn assign_old_row(&self, row: Row) -> Option<(OldRow, Seats)> {
+    /// Returns a planned `row`, if this auditor is one of at least 4 holders.
+    pub(super) fn assign_old_row(&self, row: Row) -> Option<OldRow> {
         let (holders, dealers) = self.find_dealers(&row.info)?;
         holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
-        let new_committee = self.get_new_committee(row.info.position);
-        Some((OldRow { row, dealers, new_committee }, holders))
+        Some(OldRow { row, holders, dealers })
     }
 
     /// Returns those of the plan's `positions` whose new committee includes this auditor.

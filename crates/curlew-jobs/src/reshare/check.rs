@@ -20,7 +20,7 @@ use super::values::{
 use crate::auditor_set::AuditorSet;
 use crate::cubic::{Fit, Points};
 use crate::job::Job;
-use crate::vault::{Provenance, Row, RowInfo};
+use crate::vault::Row;
 
 /// What an old holder sent for a row.
 pub(super) enum OldEntry {
@@ -131,28 +131,18 @@ impl Checker<'_> {
                     None
                 }
             };
-            let Some((NewRow { description, mut elements, .. }, assurance)) = checked else {
+            let Some((mut new, assurance)) = checked else {
                 part.failed.push(position);
                 continue;
             };
             part.unverified.extend(assurance.is_forced.then_some(position));
-            let (generation, holders) =
-                (self.assignment.generation, Seat::ALL.into_iter().collect());
             // Nobody knows the keys of the tags that a committee has computed.
             let has_secret_keys = assurance.needs_tags && position >= TOTALS_START;
-            let provenance = match description.info.provenance {
-                Provenance::FewHolders => Provenance::FewHolders,
-                _ if assurance.has_few_holders && !has_secret_keys => Provenance::Uncorroborated,
-                _ => Provenance::Reshared,
-            };
-            let flow = elements.split_off(description.record_length.into());
-            let row = Row {
-                info: RowInfo { generation, committee, holders, provenance, ..description.info },
-                record: elements,
-                flow,
-            };
+            let is_uncorroborated = assurance.has_few_holders && !has_secret_keys;
+            let row = new.take_row(self.assignment.generation, committee, is_uncorroborated);
             if assurance.needs_tags {
-                part.tagged_rows.push(TaggedRow { row: row.clone(), old_info: description.info });
+                let old_info = new.description.info;
+                part.tagged_rows.push(TaggedRow { row: row.clone(), old_info });
             }
             part.rows.push(row);
         }

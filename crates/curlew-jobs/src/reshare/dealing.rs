@@ -1,32 +1,38 @@
 //! The first round: dealers share their weighted shares and their masks.
+//!
+//! A cubic has 3 random values besides its secret. Those of the new seats 1 to 3 come from a seed that
+//! the dealer sends to each recipient, so only 4 of the 7 shares travel.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
 use curlew_crypto::parallel::map_chunks_in_parallel;
-use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
+use curlew_crypto::sharing::{extrapolate, get_quorum_weights};
 use curlew_crypto::{
-    COMMITTEE_SIZE, Element, Extension, Hasher, Seat, Secret, THRESHOLD, expand_key,
+    COMMITTEE_SIZE, Element, Extension, Hasher, IndexedPrg, Seat, Secret, THRESHOLD, expand_key,
 };
-use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Plan;
+use curlew_messages::{Committee, codec};
 use zeroize::Zeroizing;
 
-use super::assignment::{Assignment, Description, OldRow, Seats};
-use super::stream::Writers;
+use super::assignment::{Assignment, Description, FINGERPRINT_BYTES, OldRow};
+use super::stream::{Readers, Writers};
 use super::{DEALING_ROUND, THREAD_ROW_COUNT};
 use crate::job::Job;
 use crate::vault::{Columns, Row};
 
 /// From a row's first dealer to its new holders: the encoded description.
 pub(super) const DESCRIPTION_STREAM: usize = 0;
-/// To a new holder: the description's fingerprint, then its shares of the dealer's elements and mask.
+/// To a new holder: the description's fingerprint, then its shares of the dealer's elements and mask, or
+/// only their number if they follow from the seed.
 pub(super) const NEW_SEAT_STREAM: usize = 1;
 /// To an old holder: its shares of the mask and of any blinding.
 pub(super) const OLD_SEAT_STREAM: usize = 2;
-pub(super) const DEALING_STREAM_COUNT: usize = 3;
+/// To a receiver, at position 0: the seed of its shares, which are indexed by position.
+const SEED_STREAM: usize = 3;
+pub(super) const DEALING_STREAM_COUNT: usize = 4;
 
 /// The dealt ones among this many rows are shared in one pass of vector operations. Threads take whole
 /// chunks, so the dealings do not depend on their number.
@@ -43,12 +49,58 @@ impl Inputs {
     }
 }
 
+/// The generator of each peer's seed.
+#[derive(Default)]
+pub(super) struct Seeds(Vec<Option<IndexedPrg>>);
+
+impl Seeds {
+    /// Draws a seed for each receiver, and returns the messages that carry them.
+    fn draw(job: &Job, assignment: &Assignment<'_>) -> (Self, Writers<DEALING_STREAM_COUNT>) {
+        let (mut seeds, mut writers) = (Self::default(), Writers::new([], [0; _]));
+        for &receiver in &assignment.receivers {
+            let seed = job.generate_secret();
+            writers.push(receiver, SEED_STREAM, 0, seed.expose(), &[]);
+            seeds.insert(receiver, &seed);
+        }
+        (seeds, writers)
+    }
+
+    pub(super) fn read(Inputs(messages): &Inputs) -> Self {
+        let (mut seeds, mut readers) =
+            (Self::default(), Readers::<DEALING_STREAM_COUNT>::new(messages));
+        for &dealer in messages.keys() {
+            let entry = readers.find(dealer, SEED_STREAM, 0);
+            if let Some(seed) = entry.and_then(|entry| <[u8; 32]>::try_from(entry).ok()) {
+                seeds.insert(dealer, &Secret::from(seed));
+            }
+        }
+        seeds
+    }
+
+    fn insert(&mut self, peer: AuditorId, seed: &Secret) {
+        let index = usize::from(peer.0);
+        self.0.resize_with(self.0.len().max(index + 1), || None);
+        self.0[index] = Some(IndexedPrg::new(seed));
+    }
+
+    /// Fills `shares` with those of `position`, if there is a seed for `peer`.
+    pub(super) fn expand(
+        &self,
+        peer: AuditorId,
+        position: u64,
+        shares: &mut [Extension],
+    ) -> Option<()> {
+        let generator = self.0.get(usize::from(peer.0))?.as_ref()?;
+        generator.expand(position, Extension::as_words_mut(shares));
+        Some(())
+    }
+}
+
 /// A row that this auditor deals.
 struct DealtRow {
     /// In the list of old rows.
     index: usize,
-    /// The old holders that claimed anything in this job.
-    holders: Seats,
+    new_committee: Committee,
     /// This auditor's Lagrange weight.
     weight: Element,
 }
@@ -65,36 +117,44 @@ pub(super) fn deal_rows(
     }
     let mut rows = Vec::new();
     job.vault.read_rows(positions, columns, &mut |row| rows.push(row))?;
-    let seed = job.generate_secret();
-    let parts =
-        map_chunks_in_parallel(rows, THREAD_ROW_COUNT, |rows| deal_part(assignment, &seed, rows));
-    let (old_rows, writers): (Vec<_>, _) = parts.into_iter().unzip();
+    let (mask_seed, (seeds, seed_writers)) = (job.generate_secret(), Seeds::draw(job, assignment));
+    let parts = map_chunks_in_parallel(rows, THREAD_ROW_COUNT, |rows| {
+        deal_part(assignment, (&mask_seed, &seeds), rows)
+    });
+    let (old_rows, mut writers): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+    writers.push(seed_writers);
     Writers::send_all(writers, job, DEALING_ROUND);
     Ok(old_rows.into_iter().flatten().collect())
 }
 
 fn deal_part(
     assignment: &Assignment<'_>,
-    seed: &Secret,
+    seeds: (&Secret, &Seeds),
     rows: Vec<Row>,
 ) -> (Vec<OldRow>, Writers<DEALING_STREAM_COUNT>) {
     // Each holder of a row sends its description with probability 1/7, and deals with 4/7.
     let description_count = assignment.count_seats_per_receiver(rows.len()) / COMMITTEE_SIZE;
-    let entry_counts = [1, THRESHOLD, THRESHOLD].map(|factor| factor * description_count);
+    let entry_counts = [1, THRESHOLD, THRESHOLD, 0].map(|factor| factor * description_count);
     let recipients = assignment.plan.holders.iter().chain(&assignment.receivers).copied();
     let mut writers = Writers::new(recipients, entry_counts);
+    // A recipient gets the shares of 4 in 7 entries, each with its mask.
+    let element_count = rows.first().map_or(0, |row| row.record.len() + row.flow.len() + 1);
+    let share_bytes = size_of::<Extension>() * element_count * THRESHOLD / COMMITTEE_SIZE;
+    writers.set_mean_entry_length(NEW_SEAT_STREAM, FINGERPRINT_BYTES + share_bytes);
     let (mut old_rows, mut rows) = (Vec::with_capacity(rows.len()), rows.into_iter());
     while rows.len() > 0 {
         let mut chunk = Vec::with_capacity(CHUNK_ROW_COUNT);
         for row in rows.by_ref().take(CHUNK_ROW_COUNT) {
-            let Some((old, holders)) = assignment.assign_old_row(row) else { continue };
-            if let Some(dealer) = old.dealers.iter().position(|&(_, id)| id == assignment.auditor) {
-                let weight = compute_lagrange_weights(old.dealers.map(|(seat, _)| seat))[dealer];
-                chunk.push(DealtRow { index: old_rows.len(), holders, weight });
+            let Some(old) = assignment.assign_old_row(row) else { continue };
+            if let Some((seat, _)) = old.dealers.iter().find(|it| it.1 == assignment.auditor) {
+                let mask = old.dealers.iter().map(|(seat, _)| 1 << seat.index()).sum();
+                let weight = get_quorum_weights(mask)[seat.index()];
+                let new_committee = assignment.get_new_committee(old.row.info.position);
+                chunk.push(DealtRow { index: old_rows.len(), new_committee, weight });
             }
             old_rows.push(old);
         }
-        deal_chunk(assignment, seed, &old_rows, &chunk, &mut writers);
+        deal_chunk(assignment, seeds, &old_rows, &chunk, &mut writers);
     }
     (old_rows, writers)
 }
@@ -108,14 +168,23 @@ pub(super) struct Sharing {
 impl Sharing {
     /// Draws `element_count` cubics with random values at the points 0 to 3.
     pub(super) fn draw(key: &Secret, element_count: usize) -> Self {
+        let mut sharing = Self::allocate(element_count);
+        expand_key(key, &mut sharing.words[..THRESHOLD * sharing.word_count]);
+        sharing
+    }
+
+    fn allocate(element_count: usize) -> Self {
         let word_count = 2 * element_count;
-        let mut words = Zeroizing::new(vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count]);
-        expand_key(key, &mut words[..THRESHOLD * word_count]);
+        let words = Zeroizing::new(vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count]);
         Self { words, word_count }
     }
 
     pub(super) fn get_secrets(&mut self) -> &mut [Extension] {
-        Extension::from_words_mut(&mut self.words[..self.word_count])
+        self.get_values(0)
+    }
+
+    fn get_values(&mut self, point: usize) -> &mut [Extension] {
+        Extension::from_words_mut(&mut self.words[point * self.word_count..][..self.word_count])
     }
 
     /// Computes the points 4 to 7 from the points 0 to 3.
@@ -136,57 +205,65 @@ impl Sharing {
     }
 }
 
+/// Whether the share of `seat` is one of the 3 random values that determine its cubic.
+fn is_seeded(seat: Seat) -> bool {
+    seat.index() < THRESHOLD - 1
+}
+
 fn deal_chunk(
     assignment: &Assignment<'_>,
-    seed: &Secret,
+    (mask_seed, seeds): (&Secret, &Seeds),
     old_rows: &[OldRow],
     chunk: &[DealtRow],
     writers: &mut Writers<DEALING_STREAM_COUNT>,
 ) {
     let Some(first) = chunk.first() else { return };
-    // `seed` is fresh for the job, in which no two chunks start at one position.
+    // The seeds are fresh for the job, which deals each position once.
     let position = old_rows[first.index].row.info.position.to_le_bytes();
-    let derive_key =
-        |domain| Secret::from(Hasher::new(domain).chain(seed.expose()).chain(position).finish().0);
+    let key = Hasher::new("reshare/old-sharing").chain(mask_seed.expose()).chain(position).finish();
     let random_count = assignment.get_old_share_count();
     let get_length = |row: &Row| row.record.len() + row.flow.len() + 1;
     let lengths = chunk.iter().map(|dealt| get_length(&old_rows[dealt.index].row));
-    let mut new = Sharing::draw(&derive_key("reshare/new-sharing"), lengths.sum());
-    // A separate draw: the two sharings of a mask have only their secret in common.
-    let mut old = Sharing::draw(&derive_key("reshare/old-sharing"), chunk.len() * random_count);
-    let mut secrets = new.get_secrets();
+    let mut new = Sharing::allocate(lengths.sum());
+    // The two sharings of a mask have only their secret in common.
+    let mut old = Sharing::draw(&Secret::from(key.0), chunk.len() * random_count);
+    let mut start = 0;
     for (dealt, old_secrets) in chunk.iter().zip(old.get_secrets().chunks(random_count)) {
         let row = &old_rows[dealt.index].row;
+        let end = start + get_length(row);
         let elements = row.record.iter().chain(&row.flow).map(|&element| element * dealt.weight);
-        let row_secrets =
-            secrets.split_off_mut(..get_length(row)).expect("the lengths were summed");
-        row_secrets
-            .iter_mut()
+        (new.get_secrets()[start..end].iter_mut())
             .zip(elements.chain([old_secrets[0]]))
             .for_each(|(secret, value)| *secret = value);
+        for (seat, receiver) in dealt.new_committee.seats().filter(|&(seat, _)| is_seeded(seat)) {
+            let shares = &mut new.get_values(1 + seat.index())[start..end];
+            seeds.expand(receiver, row.info.position, shares).expect("each receiver has a seed");
+        }
+        start = end;
     }
     new.extend();
     old.extend();
-    let (mut start, mut description) = (0, Vec::new());
+    let (mut start, mut description, mut seeded_entry) = (0, Vec::new(), Vec::new());
     for (index, dealt) in chunk.iter().enumerate() {
-        let OldRow { row, dealers, new_committee } = &old_rows[dealt.index];
+        let OldRow { row, holders, dealers } = &old_rows[dealt.index];
         let (position, end) = (row.info.position, start + get_length(row));
         description.clear();
         description = codec::append(&Description::new(row), description);
         let fingerprint = assignment.compute_fingerprint(&description);
-        for (seat, receiver) in new_committee.seats() {
+        seeded_entry.clear();
+        seeded_entry.extend_from_slice(&fingerprint);
+        seeded_entry = codec::append(&(end - start), seeded_entry);
+        for (seat, receiver) in dealt.new_committee.seats() {
             if dealers[0].1 == assignment.auditor {
                 writers.push(receiver, DESCRIPTION_STREAM, position, &description, &[]);
             }
-            writers.push(
-                receiver,
-                NEW_SEAT_STREAM,
-                position,
-                &fingerprint,
-                &new.get_shares(seat)[start..end],
-            );
+            let (prefix, shares) = match is_seeded(seat) {
+                true => (&seeded_entry[..], &[][..]),
+                false => (&fingerprint[..], &new.get_shares(seat)[start..end]),
+            };
+            writers.push(receiver, NEW_SEAT_STREAM, position, prefix, shares);
         }
-        for &(seat, holder) in &dealt.holders {
+        for &(seat, holder) in holders {
             let shares = &old.get_shares(seat)[index * random_count..][..random_count];
             writers.push(holder, OLD_SEAT_STREAM, position, &[], shares);
         }

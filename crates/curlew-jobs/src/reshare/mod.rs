@@ -3,7 +3,8 @@
 //! Four dealers share their weighted shares to the new committee, and a random mask to both
 //! committees. Once these inputs are frozen, the ledger's beacon gives a challenge. Every holder
 //! then publishes a masked inner product with it, and a new holder keeps its share only if the old
-//! and the new values each lie on a cubic and the two cubics hide the same secret.
+//! and the new values each lie on a cubic and the two cubics hide the same secret. A large job
+//! first tries to show that for all rows at once, with [`sums`].
 
 mod assignment;
 mod blame;
@@ -11,6 +12,7 @@ mod candidates;
 mod check;
 mod dealing;
 mod stream;
+mod sums;
 mod tags;
 mod values;
 
@@ -19,7 +21,7 @@ use std::io;
 use curlew_messages::maintenance::reshare::{
     Inconsistency, ReshareEvent, ResharePost, Selector, Start,
 };
-use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, PostBody};
+use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent, PositionSet, PostBody};
 use tracing::error;
 
 use self::assignment::Assignment;
@@ -28,11 +30,13 @@ use self::dealing::Inputs;
 use self::values::Challenge;
 use crate::auditor_set::AuditorSet;
 use crate::job::{Job, JobEvent};
-use crate::vault::{Change, Columns, RowInfo};
+use crate::vault::{Change, Columns, Row, RowInfo};
 
 const DEALING_ROUND: u32 = 0;
 const CHECK_ROUND: u32 = 1;
 const FIRST_TAG_ROUND: u32 = 2;
+/// It precedes [`CHECK_ROUND`], and its number is above those of the tag check.
+const SUM_ROUND: u32 = 1 << 16;
 /// A thread of the pool takes a multiple of this many rows, which is a few milliseconds of work.
 const THREAD_ROW_COUNT: usize = 1024;
 
@@ -88,26 +92,50 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     post(ResharePost::Frozen);
 
     let JobEvent { event, beacon, .. } = job.next_event().await;
-    let MaintenanceEvent::Reshare(_, ReshareEvent::Challenged { participants }) = event else {
-        return Ok(());
+    let (participants, has_sum_check) = match event {
+        MaintenanceEvent::Reshare(_, ReshareEvent::Challenged { participants }) => {
+            (participants, false)
+        }
+        MaintenanceEvent::Reshare(_, ReshareEvent::SumCheckStarted { participants }) => {
+            (participants, true)
+        }
+        _ => return Ok(()),
     };
     // An auditor whose post came too late could have taken inputs that depend on the challenge.
     if participants.binary_search(&job.auditor).is_err() {
         return Ok(());
     }
-    let challenge = Challenge::new(beacon, participants);
+    let challenge = Challenge::new(beacon, participants.clone());
     let mut evidence = Evidence::default();
     if is_involved {
         let holders = plan.holders.iter().copied().filter(|&id| challenge.is_participant(id));
         let silent = holders.filter(|holder| !inputs.0.contains_key(holder));
         evidence.record_silent_holders(&job.network, silent.collect());
     }
-    let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
-    let (rows, mut tagged_rows, mut stored, inconsistent) =
-        check::check_rows(&job, &assignment, &challenge, received, evidence).await;
-    if !rows.is_empty() {
-        stored.disk_counter = job.stage_rows(rows).await?;
+    let mut parts = values::compute_values(&assignment, &challenge, inputs, old_rows, new_seats);
+    let mut disk_counter = None;
+    if has_sum_check {
+        if let Some(rows) =
+            sums::check_sums(&job, &assignment, beacon, &participants, &mut parts).await
+        {
+            disk_counter = Some(stage_rows(&job, rows).await?);
+        }
+        post(ResharePost::SumsChecked(disk_counter));
+        // `challenge` stays, because a mask hides only one value.
+        let JobEvent { event, .. } = job.next_event().await;
+        if !matches!(event, MaintenanceEvent::Reshare(_, ReshareEvent::Challenged { .. })) {
+            return Ok(());
+        }
     }
+    values::send_values(&job, &assignment, &challenge, &parts);
+    let new_seats = parts.into_iter().map(|part| part.new_seats).collect();
+    let (rows, mut tagged_rows, mut stored, inconsistent) =
+        check::check_rows(&job, &assignment, &challenge, new_seats, evidence).await;
+    // After a passed sum check, all rows are staged. The commit erases those that have failed now.
+    stored.disk_counter = match disk_counter {
+        Some(counter) => counter,
+        None => stage_rows(&job, rows).await?,
+    };
     post(match inconsistent == Inconsistency::default() {
         true => ResharePost::Stored(Box::new(stored)),
         false => ResharePost::StoredWithInconsistency(Box::new(stored), inconsistent),
@@ -121,6 +149,10 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         post(ResharePost::TagsChecked(results));
     }
     Ok(())
+}
+
+async fn stage_rows(job: &Job, rows: Vec<Row>) -> io::Result<DiskCounter> {
+    if rows.is_empty() { Ok(DiskCounter::default()) } else { job.stage_rows(rows).await }
 }
 
 fn list_selected_positions(job: &Job, start: &Start) -> io::Result<PositionSet> {

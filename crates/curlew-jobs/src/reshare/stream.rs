@@ -17,6 +17,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// many bytes at once. Their cache misses then overlap.
 const PRELOAD_BYTES: usize = 1024;
 
+#[inline(always)]
 fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
@@ -25,6 +26,7 @@ fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
+#[inline(always)]
 fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
@@ -37,6 +39,7 @@ fn read_varint(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
+#[inline(always)]
 fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(read_varint(input)?).ok()?;
     input.split_off(..length)
@@ -68,8 +71,10 @@ struct StreamWriter {
 pub(super) struct Writers<const N: usize> {
     /// By recipient.
     messages: Vec<Option<[StreamWriter; N]>>,
-    /// A stream reserves this many entries like its first, because growing would copy it.
+    /// A stream reserves this many entries, because growing would copy it.
     expected_entry_counts: [usize; N],
+    /// Their mean length, unless all are like the first.
+    mean_entry_lengths: [Option<usize>; N],
 }
 
 impl<const N: usize> Writers<N> {
@@ -78,9 +83,14 @@ impl<const N: usize> Writers<N> {
         recipients: impl IntoIterator<Item = AuditorId>,
         expected_entry_counts: [usize; N],
     ) -> Self {
-        let mut writers = Self { messages: Vec::new(), expected_entry_counts };
+        let mut writers =
+            Self { messages: Vec::new(), expected_entry_counts, mean_entry_lengths: [None; N] };
         recipients.into_iter().for_each(|recipient| _ = writers.get_streams(recipient));
         writers
+    }
+
+    pub(super) fn set_mean_entry_length(&mut self, stream: usize, length: usize) {
+        self.mean_entry_lengths[stream] = Some(length);
     }
 
     #[inline]
@@ -104,11 +114,12 @@ impl<const N: usize> Writers<N> {
     ) {
         let length = prefix.len() + ELEMENT_BYTES * elements.len();
         let expected_count = self.expected_entry_counts[stream];
+        let mean_length = self.mean_entry_lengths[stream].unwrap_or(length);
         let writer = &mut self.get_streams(recipient)[stream];
         if writer.bytes.is_empty() {
-            writer
-                .bytes
-                .reserve((expected_count + expected_count / 8) * (ENTRY_HEADER_BYTES + length));
+            writer.bytes.reserve(
+                (expected_count + expected_count / 8) * (ENTRY_HEADER_BYTES + mean_length),
+            );
         }
         write_varint(
             &mut writer.bytes,
@@ -116,7 +127,11 @@ impl<const N: usize> Writers<N> {
         );
         write_varint(&mut writer.bytes, length as u64);
         writer.bytes.extend_from_slice(prefix);
-        elements.iter().for_each(|element| writer.bytes.extend_from_slice(&element.to_bytes()));
+        let start = writer.bytes.len();
+        writer.bytes.resize(start + ELEMENT_BYTES * elements.len(), 0);
+        for (bytes, element) in writer.bytes[start..].as_chunks_mut().0.iter_mut().zip(elements) {
+            *bytes = element.to_bytes();
+        }
     }
 
     /// Sends the joined messages of `parts`. The positions of each part follow those of the previous one.

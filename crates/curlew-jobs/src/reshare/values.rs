@@ -1,23 +1,22 @@
 //! The second round: old and new holders compute their check values from the frozen inputs.
 
-use std::collections::BTreeMap;
-
 use arrayvec::ArrayVec;
-use bytes::Bytes;
-use curlew_crypto::parallel::map_chunks_in_parallel;
+use curlew_crypto::parallel::{map_chunks_in_parallel, map_in_parallel};
 use curlew_crypto::vector::dot;
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
+use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Committee, codec};
+use zeroize::Zeroizing;
 
 use super::assignment::{Assignment, Dealers, Description, OldRow, Seats};
 use super::dealing::{
-    DEALING_STREAM_COUNT, DESCRIPTION_STREAM, Inputs, NEW_SEAT_STREAM, OLD_SEAT_STREAM,
+    DEALING_STREAM_COUNT, DESCRIPTION_STREAM, Inputs, NEW_SEAT_STREAM, OLD_SEAT_STREAM, Seeds,
 };
 use super::stream::{Readers, Writers, add_elements, decode_elements};
 use super::{CHECK_ROUND, THREAD_ROW_COUNT};
 use crate::auditor_set::AuditorSet;
 use crate::job::Job;
+use crate::vault::{Provenance, Row, RowInfo};
 
 /// The number of precomputed weights. A transaction's row has at most 309 elements, and a member vector
 /// can have many more.
@@ -76,8 +75,29 @@ pub(super) struct NewRow {
     pub(super) description: Description,
     pub(super) old_holders: Seats,
     pub(super) dealers: Dealers,
-    pub(super) elements: Vec<Extension>,
+    elements: Vec<Extension>,
     pub(super) check_value: Extension,
+}
+
+impl NewRow {
+    /// Moves the shares into the row to stage. A second call returns a row without any.
+    pub(super) fn take_row(
+        &mut self,
+        generation: u64,
+        committee: Committee,
+        is_uncorroborated: bool,
+    ) -> Row {
+        let Description { info, record_length, .. } = self.description;
+        let provenance = match info.provenance {
+            Provenance::FewHolders => Provenance::FewHolders,
+            _ if is_uncorroborated => Provenance::Uncorroborated,
+            _ => Provenance::Reshared,
+        };
+        let (mut record, holders) =
+            (std::mem::take(&mut self.elements), Seat::ALL.into_iter().collect());
+        let flow = record.split_off(record.len().min(record_length.into()));
+        Row { info: RowInfo { generation, committee, holders, provenance, ..info }, record, flow }
+    }
 }
 
 /// A new seat of this auditor.
@@ -88,67 +108,93 @@ pub(super) struct NewSeat {
     pub(super) row: Result<NewRow, Vec<AuditorId>>,
 }
 
-/// Sends this auditor's check values to the new holders, and returns its unchecked new rows, in one
-/// part for each thread.
+/// An old seat of this auditor.
+pub(super) struct OldSeat {
+    pub(super) position: u64,
+    pub(super) holders: Seats,
+    /// The error is the index of a dealer without a valid entry.
+    pub(super) values: Result<OldValues, u8>,
+}
+
+/// The seats that one thread has computed, with their check values.
+#[derive(Default)]
+pub(super) struct Part {
+    pub(super) old_seats: Vec<OldSeat>,
+    pub(super) new_seats: Vec<NewSeat>,
+}
+
+/// Returns this auditor's check values and unchecked new rows.
+pub(super) fn compute_values(
+    assignment: &Assignment<'_>,
+    challenge: &Challenge,
+    inputs: Inputs,
+    old_rows: Vec<OldRow>,
+    new_seats: Vec<(u64, Committee)>,
+) -> Vec<Part> {
+    let (seeds, Inputs(messages)) = (Seeds::read(&inputs), inputs);
+    let mut parts = map_chunks_in_parallel(old_rows, THREAD_ROW_COUNT, |rows| {
+        let readers = &mut Readers::new(&messages);
+        let old_seats = rows.into_iter().map(|old| OldSeat {
+            values: compute_old_values(assignment, challenge, readers, &old),
+            position: old.row.info.position,
+            holders: old.holders,
+        });
+        Part { old_seats: old_seats.collect(), ..Part::default() }
+    });
+    parts.extend(map_chunks_in_parallel(new_seats, THREAD_ROW_COUNT, |seats| {
+        let (readers, seeds) = (Readers::new(&messages), &seeds);
+        let mut receiver =
+            Receiver { assignment, challenge, readers, seeds, shares: <_>::default() };
+        let new_seats = (seats.into_iter()).map(|(position, committee)| NewSeat {
+            position,
+            committee,
+            row: receiver.receive_row(position),
+        });
+        Part { new_seats: new_seats.collect(), ..Part::default() }
+    }));
+    parts
+}
+
+/// Sends each check value to the new holders of its row.
 pub(super) fn send_values(
     job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
-    Inputs(messages): Inputs,
-    old_rows: Vec<OldRow>,
-    new_seats: Vec<(u64, Committee)>,
-) -> Vec<Vec<NewSeat>> {
-    let compute_part =
-        |old_rows, new_seats| compute_values(assignment, challenge, &messages, old_rows, new_seats);
-    let mut parts =
-        map_chunks_in_parallel(old_rows, THREAD_ROW_COUNT, |rows| compute_part(rows, Vec::new()));
-    parts.extend(map_chunks_in_parallel(new_seats, THREAD_ROW_COUNT, |seats| {
-        compute_part(Vec::new(), seats)
-    }));
-    let (new_seats, writers): (Vec<_>, _) = parts.into_iter().unzip();
+    parts: &[Part],
+) {
+    let writers =
+        map_in_parallel(parts.iter().collect(), 1, |it| write_values(assignment, challenge, it));
     Writers::send_all(writers, job, CHECK_ROUND);
-    new_seats
 }
 
-fn compute_values(
+fn write_values(
     assignment: &Assignment<'_>,
     challenge: &Challenge,
-    messages: &BTreeMap<AuditorId, Bytes>,
-    old_rows: Vec<OldRow>,
-    new_seats: Vec<(u64, Committee)>,
-) -> (Vec<NewSeat>, Writers<VALUE_STREAM_COUNT>) {
-    let entry_counts: [_; VALUE_STREAM_COUNT] =
-        [old_rows.len(), new_seats.len()].map(|count| assignment.count_seats_per_receiver(count));
-    let (mut readers, mut writers) = (Readers::new(messages), Writers::new([], entry_counts));
+    Part { old_seats, new_seats }: &Part,
+) -> Writers<VALUE_STREAM_COUNT> {
+    let entry_counts =
+        [old_seats.len(), new_seats.len()].map(|count| assignment.count_seats_per_receiver(count));
+    let mut writers = Writers::new([], entry_counts);
     let mut push = |committee: Committee, stream, position, prefix: &[u8], values: &[Extension]| {
         for (_, receiver) in committee.seats().filter(|&(_, id)| challenge.is_participant(id)) {
             writers.push(receiver, stream, position, prefix, values);
         }
     };
-    for old in old_rows {
-        let (committee, position) = (old.new_committee, old.row.info.position);
-        match compute_old_values(assignment, challenge, &mut readers, &old) {
-            Ok(values) => push(committee, OLD_VALUE_STREAM, position, &[], &values),
-            Err(dealer_index) => push(committee, OLD_VALUE_STREAM, position, &[dealer_index], &[]),
+    for &OldSeat { position, ref values, .. } in old_seats {
+        let new_committee = assignment.get_new_committee(position);
+        match *values {
+            Ok(ref values) => push(new_committee, OLD_VALUE_STREAM, position, &[], values),
+            Err(index) => push(new_committee, OLD_VALUE_STREAM, position, &[index], &[]),
         }
     }
-    let receive = |(position, committee)| {
-        let row = receive_row(assignment, challenge, &mut readers, position);
+    for &NewSeat { position, committee, ref row } in new_seats {
         // An empty entry still makes a message, which spares the others a timeout.
-        push(
-            committee,
-            NEW_VALUE_STREAM,
-            position,
-            &[],
-            row.as_ref().map(|row| row.check_value).ok().as_slice(),
-        );
-        NewSeat { position, committee, row }
-    };
-    let new_seats = new_seats.into_iter().map(receive).collect();
-    (new_seats, writers)
+        let value = row.as_ref().map(|row| row.check_value).ok();
+        push(committee, NEW_VALUE_STREAM, position, &[], value.as_slice());
+    }
+    writers
 }
 
-/// The error is the index of a dealer without a valid entry.
 fn compute_old_values(
     assignment: &Assignment<'_>,
     challenge: &Challenge,
@@ -170,52 +216,77 @@ fn compute_old_values(
     Ok(values)
 }
 
-/// Anyone can send a description. One counts only if the 4 dealers that it implies, of 4 distinct
-/// firms, all send its fingerprint. One of them is honest, so it is the true one.
-fn receive_row(
-    assignment: &Assignment<'_>,
-    challenge: &Challenge,
-    readers: &mut DealingReaders<'_>,
-    position: u64,
-) -> Result<NewRow, Vec<AuditorId>> {
-    let mut next_sender = AuditorId(0);
-    while let Some((sender, bytes)) = readers.find_first(next_sender, DESCRIPTION_STREAM, position)
-    {
-        if let Some(row) = sum_dealings(assignment, challenge, readers, position, bytes) {
-            return Ok(row);
-        }
-        next_sender = AuditorId(sender.0 + 1);
-    }
-    let holders = assignment.plan.holders.iter().copied();
-    Err(holders
-        .filter(|&holder| readers.find(holder, NEW_SEAT_STREAM, position).is_some())
-        .collect())
+/// Adds up the dealings of new rows.
+struct Receiver<'a> {
+    assignment: &'a Assignment<'a>,
+    challenge: &'a Challenge,
+    readers: DealingReaders<'a>,
+    seeds: &'a Seeds,
+    /// The latest expansion of a seed.
+    shares: Zeroizing<Vec<Element>>,
 }
 
-fn sum_dealings(
-    assignment: &Assignment<'_>,
-    challenge: &Challenge,
-    readers: &mut DealingReaders<'_>,
-    position: u64,
-    description_bytes: &[u8],
-) -> Option<NewRow> {
-    let description: Description = codec::decode(description_bytes).ok()?;
-    let (old_holders, dealers) = assignment.find_dealers(&description.info)?;
-    let mut firms: ArrayVec<_, COMMITTEE_SIZE> =
-        dealers.iter().map(|&(_, id)| assignment.network.get_firm(id)).collect();
-    firms.sort_unstable();
-    (firms.is_sorted_by(|left, right| left < right) && description.info.position == position)
-        .then_some(())?;
-    let fingerprint = assignment.compute_fingerprint(description_bytes);
-    let find_entry = |&(_, dealer): &_| {
-        readers.find(dealer, NEW_SEAT_STREAM, position)?.strip_prefix(&fingerprint)
-    };
-    let entries: ArrayVec<_, THRESHOLD> = dealers.iter().map(find_entry).collect::<Option<_>>()?;
-    // An honest dealer has now confirmed the length. The mask follows the elements.
-    let mut sums = vec![Extension::ZERO; description.len() + 1];
-    entries.into_iter().try_for_each(|entry| add_elements(entry, &mut sums))?;
-    let check_value = sums.pop()? + challenge.compute_product(0, &sums);
-    Some(NewRow { description, old_holders, dealers, elements: sums, check_value })
+impl Receiver<'_> {
+    /// Anyone can send a description. One counts only if the 4 dealers that it implies, of 4 distinct
+    /// firms, all send its fingerprint. One of them is honest, so it is the true one.
+    fn receive_row(&mut self, position: u64) -> Result<NewRow, Vec<AuditorId>> {
+        let mut next_sender = AuditorId(0);
+        while let Some((sender, bytes)) =
+            self.readers.find_first(next_sender, DESCRIPTION_STREAM, position)
+        {
+            if let Some(row) = self.sum_dealings(position, bytes) {
+                return Ok(row);
+            }
+            next_sender = AuditorId(sender.0 + 1);
+        }
+        let holders = self.assignment.plan.holders.iter().copied();
+        Err(holders
+            .filter(|&id| self.readers.find(id, NEW_SEAT_STREAM, position).is_some())
+            .collect())
+    }
+
+    fn sum_dealings(&mut self, position: u64, description_bytes: &[u8]) -> Option<NewRow> {
+        let description: Description = codec::decode(description_bytes).ok()?;
+        let (old_holders, dealers) = self.assignment.find_dealers(&description.info)?;
+        let mut firms = dealers.map(|(_, id)| self.assignment.network.get_firm(id));
+        firms.sort_unstable();
+        (firms.is_sorted_by(|left, right| left < right) && description.info.position == position)
+            .then_some(())?;
+        let fingerprint = self.assignment.compute_fingerprint(description_bytes);
+        let mut entries = [&[][..]; THRESHOLD];
+        for (entry, (_, dealer)) in entries.iter_mut().zip(dealers) {
+            let bytes = self.readers.find(dealer, NEW_SEAT_STREAM, position)?;
+            *entry = bytes.strip_prefix(&fingerprint)?;
+        }
+        // An honest dealer has now confirmed the length. The mask follows the elements.
+        let mut sums = vec![Extension::ZERO; description.len() + 1];
+        for (entry, (_, dealer)) in entries.into_iter().zip(dealers) {
+            match entry.len() < size_of::<Extension>() {
+                true => self.add_seeded_shares(dealer, position, entry, &mut sums)?,
+                false => add_elements(entry, &mut sums)?,
+            }
+        }
+        let check_value = sums.pop()? + self.challenge.compute_product(0, &sums);
+        Some(NewRow { description, old_holders, dealers, elements: sums, check_value })
+    }
+
+    /// Adds the shares from the seed of `dealer` to `sums`, if `entry` is their number.
+    fn add_seeded_shares(
+        &mut self,
+        dealer: AuditorId,
+        position: u64,
+        entry: &[u8],
+        sums: &mut [Extension],
+    ) -> Option<()> {
+        (codec::decode(entry).ok() == Some(sums.len())).then_some(())?;
+        if self.shares.len() < 2 * sums.len() {
+            self.shares = Zeroizing::new(vec![Element::ZERO; 2 * sums.len()]);
+        }
+        let shares = &mut Extension::from_words_mut(&mut self.shares)[..sums.len()];
+        self.seeds.expand(dealer, position, shares)?;
+        sums.iter_mut().zip(shares).for_each(|(sum, share)| *sum += *share);
+        Some(())
+    }
 }
 
 #[cfg(test)]

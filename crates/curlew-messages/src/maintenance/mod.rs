@@ -93,6 +93,7 @@ impl PostBody {
             Self::Reshare(
                 ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
             ) => Some(stored.disk_counter),
+            Self::Reshare(ResharePost::SumsChecked(disk_counter)) => *disk_counter,
             Self::Checkpoint(CheckpointPost::Vote { disk_counter, .. }) => Some(*disk_counter),
             _ => None,
         }

@@ -14,9 +14,6 @@ use curlew_messages::message::Message;
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};
 
-/// The length of the fingerprint that precedes a new seat's shares.
-const FINGERPRINT_BYTES: usize = 16;
-
 #[test]
 fn no_random_value_is_dealt_twice() {
     let mut network = Network::start(0, 8);

@@ -19,5 +19,6 @@ mod retries;
 mod seven_firms;
 mod stranded;
 mod stranded_leavers;
+mod sums;
 mod support;
 mod tags;

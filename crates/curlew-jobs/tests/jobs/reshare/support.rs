@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use curlew_crypto::{Extension, Seat};
+use curlew_crypto::{Extension, IndexedPrg, Seat, Secret};
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
@@ -24,11 +24,15 @@ use crate::support::{TIMEOUT_MS, crash_auditors, run_until, start_with_payments}
 
 pub const DEALING_ROUND: u32 = 0;
 pub const CHECK_ROUND: u32 = 1;
+pub const SUM_ROUND: u32 = 1 << 16;
+/// The length of the fingerprint that precedes a new seat's shares.
+pub const FINGERPRINT_BYTES: usize = 16;
 
 /// Streams of the dealing round.
 pub const DESCRIPTIONS: usize = 0;
 pub const NEW_SEAT_SHARES: usize = 1;
 pub const OLD_SEAT_SHARES: usize = 2;
+pub const SEEDS: usize = 3;
 /// Streams of the check round.
 pub const OLD_VALUES: usize = 0;
 pub const NEW_VALUES: usize = 1;
@@ -191,20 +195,11 @@ impl Network {
     }
 
     /// Passes each later message of the first two rounds through `edit`, and sends it if that returns true.
+    /// Its shares are all explicit, so that `edit` can read and change those of any seat.
     pub fn edit_messages(&mut self, mut edit: impl FnMut(&mut JobMessage) -> bool + 'static) {
-        self.simulation.set_fragment_filter(
-            move |sender, recipient, fragment: &mut JobFragment| {
-                if fragment.round > CHECK_ROUND {
-                    return true;
-                }
-                let (job, round, streams) =
-                    (fragment.job, fragment.round, decode_streams(&fragment.bytes));
-                let mut message = JobMessage { sender, recipient, job, round, streams };
-                let is_sent = edit(&mut message);
-                fragment.bytes = encode_streams(&message.streams).into();
-                is_sent
-            },
-        );
+        self.simulation.set_fragment_filter(move |sender, recipient, fragment| {
+            edit_fragment(sender, recipient, fragment, &mut edit)
+        });
     }
 
     pub fn capture_messages(&mut self) -> Rc<RefCell<Vec<JobMessage>>> {
@@ -253,6 +248,26 @@ impl Network {
     }
 }
 
+/// Applies [`Network::edit_messages`] to one fragment.
+pub fn edit_fragment(
+    sender: AuditorId,
+    recipient: AuditorId,
+    fragment: &mut JobFragment,
+    edit: impl FnOnce(&mut JobMessage) -> bool,
+) -> bool {
+    if fragment.round > CHECK_ROUND {
+        return true;
+    }
+    let (job, round, streams) = (fragment.job, fragment.round, decode_streams(&fragment.bytes));
+    let mut message = JobMessage { sender, recipient, job, round, streams };
+    if round == DEALING_ROUND {
+        expand_seeded_shares(&mut message.streams);
+    }
+    let is_sent = edit(&mut message);
+    fragment.bytes = encode_streams(&message.streams).into();
+    is_sent
+}
+
 fn find_refresh(simulation: &Simulation) -> Option<CampaignStatus> {
     let campaigns = simulation.get_status().campaigns.into_iter();
     campaigns
@@ -265,6 +280,20 @@ pub fn shift_element(entry: &mut [u8], offset_from_end: usize, delta: Extension)
     let Some(start) = entry.len().checked_sub(16 * offset_from_end) else { return };
     let bytes: &mut [u8; 16] = entry[start..].first_chunk_mut().unwrap();
     *bytes = (Extension::from_bytes(*bytes).unwrap() + delta).to_bytes();
+}
+
+/// Replaces the number of shares in an entry with the shares that the message's seed gives.
+fn expand_seeded_shares(streams: &mut Streams) {
+    let Some((_, seed)) = streams[SEEDS].first() else { return };
+    let generator = IndexedPrg::new(&Secret::from(<[u8; 32]>::try_from(&seed[..]).unwrap()));
+    for (position, entry) in &mut streams[NEW_SEAT_SHARES] {
+        if entry.len() < FINGERPRINT_BYTES + 16 {
+            let count = codec::decode(&entry.split_off(FINGERPRINT_BYTES)).unwrap();
+            let mut shares = vec![Extension::ZERO; count];
+            generator.expand(*position, Extension::as_words_mut(&mut shares));
+            entry.extend(shares.into_iter().flat_map(Extension::to_bytes));
+        }
+    }
 }
 
 /// Returns the concatenated encodings of `T` in `bytes`.

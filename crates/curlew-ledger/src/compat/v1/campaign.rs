@@ -317,6 +317,7 @@ impl From<Campaign> for super::Campaign {
             running_job_count: old.running_job_count,
             last_start_ms: 0,
             failed_job_count: 0,
+            sum_check_due_ms: 0,
             last_start_height: old.last_start_height,
         }
     }

@@ -36,6 +36,8 @@ enum Step {
         tagged: PositionSet,
         round: Round<TagResults>,
     },
+    /// Precedes [`Self::Storing`], and replaces it if every post is `true`.
+    CheckingSums(Round<bool>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,11 @@ pub(super) struct Attempt {
     /// Measures the current step.
     #[serde(with = "curlew_messages::codec::since_v3")]
     stopwatch: Stopwatch,
+    /// Whether the campaign allows a sum check at the start of the job.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    may_check_sums: bool,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    has_failed_sums: bool,
 }
 
 pub(super) struct Environment<'a> {
@@ -93,6 +100,9 @@ impl JobProtocol for Attempt {
                 round.add_post(now, auditor, claim)
             }
             (Step::Freezing(round), ResharePost::Frozen) => round.add_post(now, auditor, ()),
+            (Step::CheckingSums(round), ResharePost::SumsChecked(disk_counter)) => {
+                round.add_post(now, auditor, disk_counter.is_some())
+            }
             (Step::Storing(round), ResharePost::Stored(stored)) => {
                 round.add_post(now, auditor, *stored)
             }
@@ -149,6 +159,11 @@ impl JobProtocol for Attempt {
             false => timeout_ms,
         };
         let start_height = job.started_at.height;
+        let start_storing = |participants: Vec<AuditorId>| {
+            let round = Round::open(now, job.id, participants.iter().copied())
+                .extend_straggler_timeout(timeout_ms);
+            (ReshareEvent::Challenged { participants }, Step::Storing(round))
+        };
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
                 self.majority_ms += round.get_majority_ms(now);
@@ -177,9 +192,31 @@ impl JobProtocol for Attempt {
                 let absent = suspects.record_absences(context, start_height, round.list_absent());
                 self.evidence.absent.extend(absent);
                 let participants: Vec<_> = round.posts.keys().copied().collect();
-                let round = Round::open(now, job.id, participants.iter().copied())
-                    .extend_straggler_timeout(timeout_ms);
-                (ReshareEvent::Challenged { participants }, Step::Storing(round))
+                if self.may_check_sums
+                    && self.assignment.suits_sum_check
+                    && participants == self.assignment.participants
+                {
+                    let round = Round::open(now, job.id, participants.iter().copied())
+                        .extend_straggler_timeout(timeout_ms);
+                    (ReshareEvent::SumCheckStarted { participants }, Step::CheckingSums(round))
+                } else {
+                    start_storing(participants)
+                }
+            }
+            // A failure names nobody. It also waits for all posts, so that the next step starts everywhere at once.
+            Step::CheckingSums(round) if round.is_closed_with(context, may_time_out) => {
+                let participants = self.assignment.participants.clone();
+                if participants.iter().all(|id| round.posts.get(id) == Some(&true)) {
+                    self.majority_ms += round.get_majority_ms(now);
+                    let stored = participants.iter().map(|&id| (id, Stored::default())).collect();
+                    let seats = NewSeats::new(context, job.id, &self.assignment, &stored);
+                    let (tagged, results) = Default::default();
+                    let progress =
+                        self.commit_rows(context, job.id, &seats, &stored, &tagged, &results);
+                    return Some(Transition::End(progress));
+                }
+                self.has_failed_sums = true;
+                start_storing(participants)
             }
             Step::Storing(round) if round.is_closed_with(context, may_time_out) => {
                 self.majority_ms += round.get_majority_ms(now);
@@ -241,6 +278,9 @@ impl Attempt {
             context.add_census(job, &task, &start.selector.losses);
         }
         let planner = Planner::new(context, campaign, &start, task.details.strategy, suspects);
+        let may_check_sums = context.network.protocol().checks_reshared_sums
+            && task.retry.attempt_count == 0
+            && context.now.time_ms >= campaign.sum_check_due_ms;
         let attempt = Self {
             step: Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied())),
             campaign: campaign.status.id,
@@ -254,6 +294,8 @@ impl Attempt {
             is_checkpoint_request: campaign.has_deadline(),
             rows_without_further_holder: BTreeMap::new(),
             stopwatch: Stopwatch::new(context.now),
+            may_check_sums,
+            has_failed_sums: false,
         };
         (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
     }
@@ -417,6 +459,8 @@ impl Attempt {
             stranded_count: *stranded_count,
             needs_census: self.assignment.needs_census,
             planned_count: positions.len() as u64,
+            has_failed_sums: self.has_failed_sums,
+            is_full: 3 * moved_count >= self.planner.max_row_count,
             remainder: self.assignment.remainder.clone(),
             ..Progress::default()
         }

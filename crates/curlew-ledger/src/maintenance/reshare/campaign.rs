@@ -50,6 +50,9 @@ pub(crate) struct Scope {
 pub(super) struct Progress {
     pub(super) is_complete: bool,
     pub(super) planned_count: u64,
+    /// Whether the job has moved at least half of the rows that it was sized for.
+    pub(super) is_full: bool,
+    pub(super) has_failed_sums: bool,
     /// The positions that were cut off the end of the task.
     pub(super) remainder: Option<ReshareTask>,
     pub(super) moved_count: u64,
@@ -100,6 +103,9 @@ pub(super) struct Campaign {
     /// The jobs that have failed to move any of their rows since the last one that moved a row.
     #[serde(with = "curlew_messages::codec::since_v3")]
     failed_job_count: u64,
+    /// The ledger time from which jobs have a sum check again.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(super) sum_check_due_ms: u64,
 }
 
 impl Campaign {
@@ -161,6 +167,7 @@ impl Campaign {
             last_start_height: 0,
             last_start_ms: context.now.confirmed_ms,
             failed_job_count: 0,
+            sum_check_due_ms: 0,
         }
     }
 
@@ -355,11 +362,19 @@ impl Campaign {
     ) {
         if progress.moved_count > 0 {
             self.window.record_job(progress.majority_ms);
+            if progress.is_full {
+                let max_job_count = context.network.protocol().max_reshare_job_count;
+                self.window.record_full_job(progress.majority_ms, max_job_count);
+            }
             self.failed_job_count = 0;
         } else if progress.exception_count > 0
             && context.network.protocol().schedules_campaigns_fairly
         {
             self.failed_job_count += 1;
+        }
+        if progress.has_failed_sums {
+            self.sum_check_due_ms =
+                context.now.time_ms + context.network.protocol().sum_check_pause_ms;
         }
         if let Some(remainder) = progress.remainder.clone() {
             self.has_full_jobs = true;

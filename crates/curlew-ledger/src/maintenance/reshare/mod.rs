@@ -43,8 +43,9 @@ use super::driver::JobDriver;
 use super::jobs::Access;
 use super::round::count_firms;
 
-/// While some jobs wait for the ledger, others compute or write.
-const MAX_RUNNING_JOB_COUNT: usize = 4;
+/// The most jobs of all campaigns, unless one has a wider window. While some jobs wait for the ledger,
+/// others compute or write.
+const BASE_JOB_COUNT: usize = 4;
 /// The number of finished campaigns that the status shows.
 const MAX_FINISHED_COUNT: usize = 32;
 /// A row with a lost or avoided holder has at most this many others.
@@ -399,11 +400,13 @@ impl Resharing {
         );
         queue.retain(|&(rank, ..)| (rank < u64::MAX) == has_priority);
         queue.sort_unstable();
+        let job_counts = self.campaigns.values().map(|campaign| campaign.window.get_job_count());
+        let max_job_count = job_counts.fold(BASE_JOB_COUNT, usize::max);
         for (_, _, id) in queue {
             let campaign = self.campaigns.get_mut(&id).expect("the queue has running campaigns");
             // Jobs start a block apart, so that their steps interleave. Congestion causes missing
             // seats, so repairing them at once would make it worse.
-            if self.attempts.job_count() < MAX_RUNNING_JOB_COUNT
+            if self.attempts.job_count() < max_job_count
                 && campaign.has_room_for_job()
                 && (campaign.is_urgent() || !context.is_congested())
                 && let Some((task, job)) =

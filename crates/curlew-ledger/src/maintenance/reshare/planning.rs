@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
-use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{Plan, Purpose, RepairMode, Selector, Start};
 use curlew_messages::maintenance::{JobId, PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
+use curlew_messages::{ACCEPTANCE_QUORUM, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::campaign::Campaign;
@@ -31,6 +31,8 @@ const MAX_EXCLUDED_FIRM_COUNT: usize = 3;
 /// The most rows of a plan in which one auditor has a seat. A post lists each in at most two of its three sets, and
 /// then fits in an entry.
 const MAX_SEAT_COUNT: u64 = 140_000;
+/// With fewer rows, a sum check saves less than the step that its failure costs.
+const MIN_SUMMED_ROW_COUNT: usize = 256;
 pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
 
 pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
@@ -64,6 +66,9 @@ pub(super) struct Assignment {
     /// Only under version 3, a drain's highest positions in `stranded_count`.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded_positions: Vec<u64>,
+    /// Whether every row has 6 claims, and the rows are many enough for a check of their sums.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(super) suits_sum_check: bool,
 }
 
 /// What is fixed at the start of a job.
@@ -77,7 +82,8 @@ pub(super) struct Planner {
     evicted: Vec<AuditorId>,
     ambiguous: Vec<AuditorId>,
     repair_mode: RepairMode,
-    max_row_count: usize,
+    /// One and a half times the rows that the job is sized for.
+    pub(super) max_row_count: usize,
     /// Whether the job is part of a drain, under protocol version 3 or later.
     #[serde(with = "curlew_messages::codec::since_v3")]
     is_drain: bool,
@@ -116,6 +122,15 @@ fn compute_max_range_length(context: &Context<'_>, receivers: &BTreeSet<AuditorI
         }
         _ => u64::MAX,
     }
+}
+
+/// Whether the sums that `participants` exchange, one for each triple of firms, are fewer than the check
+/// values of `row_count` rows.
+fn are_sums_cheaper(context: &Context<'_>, participants: &[AuditorId], row_count: usize) -> bool {
+    let firm_count = count_firms(context.network, participants.iter().copied());
+    let triple_count = firm_count * (firm_count - 1) * (firm_count - 2) / 6;
+    let value_count = row_count * 2 * COMMITTEE_SIZE * COMMITTEE_SIZE;
+    row_count >= MIN_SUMMED_ROW_COUNT && participants.len().pow(2) * triple_count <= value_count
 }
 
 impl Planner {
@@ -195,6 +210,8 @@ impl Planner {
         assignment.excluded = network.auditors().filter(|id| !receivers.contains(id)).collect();
         let is_participant = |id: &_| claims.contains_key(id) || receivers.contains(id);
         assignment.participants = network.auditors().filter(is_participant).collect();
+        assignment.suits_sum_check &=
+            are_sums_cheaper(context, &assignment.participants, assignment.positions.len());
 
         let (holders, non_holders): (Vec<_>, _) =
             claims.keys().partition(|id| !claims[id].is_empty());
@@ -367,6 +384,9 @@ impl Planner {
             self.repetition.track_rows(task, &stranded, has_absent_leaver, &mut assignment);
         }
         assignment.stranded_count = stranded.len() as u64;
+        let get_count = |position: &u64| counts[(position - task.range.start) as usize];
+        assignment.suits_sum_check =
+            positions.iter().all(|it| usize::from(get_count(it)) >= ACCEPTANCE_QUORUM);
         Assignment {
             may_miss_rows: match network.protocol().tracks_stranded_rows {
                 true => {

@@ -4,7 +4,7 @@ use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::Network;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_RUNNING_JOB_COUNT;
+use super::BASE_JOB_COUNT;
 use crate::maintenance::driver::{Pace, SizeController};
 
 /// The number of records that one auditor receives in a job of the full size. It bounds the job's
@@ -24,7 +24,7 @@ const SLOW_JOB_MS: u64 = 3500;
 const UNIT_COUNT: SizeController = SizeController {
     min_size: MIN_JOB_COUNT,
     initial_size: MIN_JOB_COUNT * UNITS_PER_JOB,
-    max_size: MAX_RUNNING_JOB_COUNT as u64 * UNITS_PER_JOB,
+    max_size: BASE_JOB_COUNT as u64 * UNITS_PER_JOB,
     fast_percent: 150,
     slow_percent: 75,
     overloaded_percent: 50,
@@ -33,17 +33,23 @@ const UNIT_COUNT: SizeController = SizeController {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Window {
     unit_count: u64,
+    /// The jobs beyond [`BASE_JOB_COUNT`], which cover the time that jobs wait for distant nodes.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    extra_job_count: u64,
+    /// The least `majority_ms` of a job of about the full size.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    min_majority_ms: Option<u64>,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { unit_count: UNIT_COUNT.initial_size }
+        Self { unit_count: UNIT_COUNT.initial_size, extra_job_count: 0, min_majority_ms: None }
     }
 }
 
 impl Window {
     pub(super) fn get_job_count(&self) -> usize {
-        (self.unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT) as usize
+        ((self.unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT) + self.extra_job_count) as usize
     }
 
     /// Returns the number of rows that one job should move.
@@ -76,6 +82,21 @@ impl Window {
             _ => Pace::Overloaded,
         };
         self.unit_count = UNIT_COUNT.adapt_size(self.unit_count, pace);
+        if self.unit_count < UNIT_COUNT.max_size {
+            self.extra_job_count = 0;
+        }
+    }
+
+    /// Also records a job of about the full size. Further jobs raise the throughput only until they queue
+    /// for a resource, which shows as a delay beyond that of the fastest job.
+    pub(super) fn record_full_job(&mut self, majority_ms: u64, max_job_count: u64) {
+        let min_ms = self.min_majority_ms.map_or(majority_ms, |known| known.min(majority_ms));
+        self.min_majority_ms = Some(min_ms);
+        if majority_ms > 2 * min_ms || majority_ms >= FAST_JOB_MS {
+            self.extra_job_count = self.extra_job_count.saturating_sub(1);
+        } else if 2 * majority_ms <= 3 * min_ms && self.unit_count == UNIT_COUNT.max_size {
+            self.extra_job_count += u64::from((self.get_job_count() as u64) < max_job_count);
+        }
     }
 
     fn get_job_unit_count(&self) -> u64 {
@@ -109,5 +130,24 @@ mod tests {
         };
         assert_eq!([3000, 1000, 3000].map(&mut settle), [(2, 4), (4, 4), (4, 4)]);
         assert_eq!([5000, 8000, 5000, 1000].map(&mut settle), [(2, 4), (2, 1), (2, 1), (4, 4)]);
+    }
+
+    #[test]
+    fn job_count_follows_the_product_of_delay_and_throughput() {
+        // A job takes `wait_ms` unless the jobs queue for a resource that each needs for `work_ms`.
+        let settle = |window: &mut Window, wait_ms: u64, work_ms: u64, max_job_count| {
+            for _ in 0..40 {
+                let majority_ms = wait_ms.max(window.get_job_count() as u64 * work_ms);
+                window.record_job(majority_ms);
+                window.record_full_job(majority_ms, max_job_count);
+            }
+            window.get_job_count()
+        };
+        let window = &mut Window::default();
+        assert_eq!(settle(window, 600, 100, 16), 10);
+        assert_eq!(settle(window, 600, 20, 16), 16);
+        assert_eq!(settle(window, 600, 200, 16), 6);
+        assert_eq!(settle(window, 600, 2000, 16), 2);
+        assert_eq!(settle(&mut Window::default(), 600, 20, 4), 4);
     }
 }

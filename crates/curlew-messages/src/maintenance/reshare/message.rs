@@ -143,6 +143,13 @@ pub enum ReshareEvent {
     /// These rows of the commit in this block have passed the tag check, and all their new holders have
     /// posted [`ResharePost::OldSharesReceived`]. Two liars cannot have changed them.
     Corroborated(PositionSet),
+    /// Like [`Self::Challenged`], but the participants exchange sums over all rows, and answer with
+    /// [`ResharePost::SumsChecked`]. Unless all of them pass, [`Self::Challenged`] follows, and this
+    /// event's beacon remains the challenge.
+    SumCheckStarted {
+        /// All holders and receivers of the plan, in ascending order.
+        participants: Vec<AuditorId>,
+    },
 }
 
 /// What a new holder holds responsible for the rows that failed its check.
@@ -231,4 +238,9 @@ pub enum ResharePost {
     /// These rows await the tag check, have 5 old values on one cubic, and have no further holder. No step
     /// waits for this post.
     NoFurtherHolder(PositionSet),
+    /// If the sums have passed the auditor's check, the store's durable counter, which covers all its new rows.
+    SumsChecked(
+        #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")]
+        Option<DiskCounter>,
+    ),
 }

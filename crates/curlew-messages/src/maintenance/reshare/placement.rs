@@ -4,8 +4,8 @@
 //! the first receiver in each of the first 7 firms that have one. Any auditor can cause a repair, so
 //! with a draw for every job 4 firms would come to sit together on every row.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher};
 
@@ -20,14 +20,14 @@ struct Key([u64; 2]);
 impl Key {
     fn derive(hasher: &Hasher, domain: u8, index: u64) -> Self {
         let digest = hasher.clone().chain([domain]).chain(index.to_le_bytes()).finish();
-        Self([0, 1].map(|half| u64::from_le_bytes(digest.0.as_chunks().0[half])))
+        let halves = digest.0.as_chunks().0;
+        Self([u64::from_le_bytes(halves[0]), u64::from_le_bytes(halves[1])])
     }
 
     /// Returns the score of this firm or auditor for `position`. The highest comes first.
-    #[inline]
+    #[inline(always)]
     fn compute_score(self, position: Self) -> u64 {
-        let [left, right] = [0, 1].map(|half| u128::from(self.0[half] ^ position.0[half]));
-        let product = left * right;
+        let product = u128::from(self.0[0] ^ position.0[0]) * u128::from(self.0[1] ^ position.0[1]);
         (product >> 64) as u64 ^ product as u64
     }
 }
@@ -38,9 +38,16 @@ struct Firm {
 }
 
 impl Firm {
+    /// The scores are random, so a branch on them would be mispredicted. The last of equal scores wins.
+    #[inline(always)]
     fn select_auditor(&self, position: Key) -> AuditorId {
-        let first = self.receivers.iter().max_by_key(|(_, key)| key.compute_score(position));
-        first.expect("a firm without a receiver is not listed").0
+        let (mut first, mut max_score) = (AuditorId(0), 0);
+        for &(auditor, key) in &self.receivers {
+            let score = key.compute_score(position);
+            first = select_unpredictable(score >= max_score, auditor, first);
+            max_score = max_score.max(score);
+        }
+        first
     }
 }
 
@@ -130,12 +137,24 @@ impl Ranking {
         positions.iter().filter_map(find_committee).collect()
     }
 
+    /// Ranks the firms by counting, which needs no branch. The first of equal scores wins.
     fn select_committee(&self, position: Key) -> Committee {
-        let ranking = &mut [(Reverse(0), 0); MAX_FIRM_COUNT][..self.firms.len()];
-        for (index, (entry, firm)) in ranking.iter_mut().zip(&self.firms).enumerate() {
-            *entry = (Reverse(firm.key.compute_score(position)), index);
+        let (mut scores, mut ranking) = ([0; MAX_FIRM_COUNT], [0u8; MAX_FIRM_COUNT]);
+        let scores = &mut scores[..self.firms.len()];
+        for (score, firm) in scores.iter_mut().zip(&self.firms) {
+            *score = firm.key.compute_score(position);
         }
-        ranking.sort_unstable();
-        std::array::from_fn(|seat| self.firms[ranking[seat].1].select_auditor(position)).into()
+        for (index, &score) in scores.iter().enumerate() {
+            let mut rank = 0;
+            for (other_index, &other) in scores.iter().enumerate() {
+                rank += usize::from((other > score) | (other == score) & (other_index < index));
+            }
+            ranking[rank] = index as u8;
+        }
+        let mut auditors = [AuditorId(0); COMMITTEE_SIZE];
+        for (auditor, &index) in auditors.iter_mut().zip(&ranking) {
+            *auditor = self.firms[usize::from(index)].select_auditor(position);
+        }
+        auditors.into()
     }
 }
