@@ -1,7 +1,8 @@
 //! Advances a gateway's index to the end of a certified segment, without the blocks in between.
 //!
 //! It downloads the state rows, the summary, and the member's own sessions and log. Each blob is checked against a
-//! digest under the certified header, so no ledger node can change or leave out a payment.
+//! digest under the certified header, so no ledger node can change or leave out a payment. The log only
+//! grows, so an import continues from where an interrupted one has left it, also from a later segment.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,6 +10,7 @@ use std::io;
 use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::IndexSet;
+use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
 use curlew_messages::segment::{
     BlobId, CertifiedSegment, MAX_BLOB_COUNT, OrderingBlock, SettledBatch,
@@ -19,12 +21,33 @@ use curlew_segments::{
     parse_value,
 };
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::coverage::RowKind;
 use crate::index::{BatchRecord, Cursor, Index, Row, Table};
 use crate::index_writer::build_own_rows;
 use crate::replay::{CurrentSessions, IndexSummary};
 use crate::{Coverage, GroupRow, SessionId};
+
+/// The key of [`LogProgress`] in [`Table::Progress`].
+pub(crate) const PROGRESS_KEY: &[u8] = b"import";
+
+/// By first position, the batches whose barred transactions a later chunk or the summary names.
+type UnsettledBatches = BTreeMap<u64, (SessionId, Vec<TaggedTransaction>)>;
+
+/// The part of the member's log that an import has written.
+#[derive(Default, Serialize, Deserialize)]
+struct LogProgress {
+    /// The last block of the segment with the latest chunk.
+    height: u64,
+    /// The session of that chunk's last batch, which no other ledger has.
+    session: Option<SessionId>,
+    unsettled_batches: UnsettledBatches,
+}
+
+impl Stored<'_> for LogProgress {
+    const FORMAT_VERSION: u8 = 1;
+}
 
 /// What the cursor reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,8 +77,7 @@ pub struct Import {
     log: MemberLog,
     /// The nonce of each of the member's sessions.
     nonces: BTreeMap<u64, Tag>,
-    /// By first position, the batches whose barred transactions a later chunk or the summary names.
-    unsettled_batches: BTreeMap<u64, (SessionId, Vec<TaggedTransaction>)>,
+    progress: LogProgress,
 }
 
 impl Import {
@@ -64,8 +86,12 @@ impl Import {
         let coverage = index.get_coverage()?.add_segment(segment);
         let coverage = Coverage { imported: Some(segment.header), is_importing: true, ..coverage };
         index.write(vec![coverage.to_row()])?;
+        let start = index.get_cursor()?;
+        let heights = start.get_indexed_height() + 1..=segment.header.last_height;
+        let progress = index.get_row::<LogProgress>(Table::Progress, PROGRESS_KEY)?;
+        let progress = progress.filter(|it| heights.contains(&it.height)).unwrap_or_default();
         Ok(Self {
-            start: index.get_cursor()?,
+            start,
             index,
             member,
             segment,
@@ -74,7 +100,7 @@ impl Import {
             summary: None,
             log: MemberLog::default(),
             nonces: BTreeMap::new(),
-            unsettled_batches: BTreeMap::new(),
+            progress,
         })
     }
 
@@ -96,6 +122,7 @@ impl Import {
     /// Takes the verified `contents` of a prefix of [`Self::list_missing_blobs`].
     pub fn add_blobs(&mut self, contents: Vec<Bytes>) -> io::Result<()> {
         self.cursor.add_blobs(contents)?;
+        let previous_height = self.progress.height;
         while let Some((key, value)) = self.cursor.poll_value() {
             match self.phase {
                 Phase::StateRows | Phase::Sessions => {
@@ -103,8 +130,15 @@ impl Import {
                 }
                 Phase::Summary => self.summary = Some(parse_value(&value)?),
                 Phase::LogHead => self.log = parse_value(&value)?,
-                _ => self.write_batches(MemberChunk::from_blob(&value)?)?,
+                _ => {
+                    self.write_batches(MemberChunk::from_blob(&value)?)?;
+                    self.progress.height = MemberLog::parse_height(&key)?;
+                }
             }
+        }
+        if self.progress.height > previous_height {
+            let row = (Table::Progress, PROGRESS_KEY.to_vec(), self.progress.to_stored());
+            self.index.write(vec![row])?;
         }
         if self.cursor.is_finished() { self.start_next_phase() } else { Ok(()) }
     }
@@ -112,7 +146,8 @@ impl Import {
     fn start_next_phase(&mut self) -> io::Result<()> {
         let root = self.segment.header.tree_root;
         let create_lookup = |key: Key<'_>| TreeCursor::new(root, key.to_exact_range());
-        let log_cursor = self.log.create_cursor(self.start.get_indexed_height());
+        let log_cursor =
+            self.log.create_cursor(self.start.get_indexed_height().max(self.progress.height));
         match (self.phase, log_cursor) {
             (Phase::StateRows, _) => {
                 let [start, end] = [&[][..], &[u8::MAX; size_of::<u64>() + 1]].map(|number| {
@@ -148,6 +183,9 @@ impl Import {
                 current.get_session(curlew_messages::shards::ReplicaId::from_session(number));
             latest.is_some_and(|it| it.number >= number) && self.nonces.get(&number) == Some(&nonce)
         };
+        if !self.progress.session.is_some_and(|it| is_on_ledger(it.number, it.nonce)) {
+            self.progress = LogProgress::default();
+        }
         Ok(self.start.height > self.segment.header.last_height
             || self.start.sessions.iter().all(|it| is_on_ledger(it.number, it.state)))
     }
@@ -161,7 +199,11 @@ impl Import {
                 .ok_or_else(|| create_data_error(format!("no segment has session {session}")))?;
             let (member, id) = (self.member, SessionId { number: session, nonce });
             rows.extend(build_own_rows(id, first_position, &batch.transactions));
-            self.unsettled_batches.entry(first_position).or_insert((id, batch.transactions));
+            self.progress.session = Some(id);
+            self.progress
+                .unsettled_batches
+                .entry(first_position)
+                .or_insert((id, batch.transactions));
             if let Some(result) = &batch.result {
                 rows.extend(self.build_deferred_rows(first_position, &result.barred)?);
             }
@@ -188,7 +230,8 @@ impl Import {
         first_position: u64,
         barred: &[(BarReason, IndexSet)],
     ) -> io::Result<Vec<Row>> {
-        let Some((session, transactions)) = self.unsettled_batches.remove(&first_position) else {
+        let Some((session, transactions)) = self.progress.unsettled_batches.remove(&first_position)
+        else {
             return Ok(Vec::new());
         };
         let barred = barred.iter().flat_map(|(_, indices)| indices.iter()).collect();

@@ -37,7 +37,7 @@ pub fn may_read_blob(peer: NodeId, compressed: &[u8]) -> bool {
 }
 
 /// What a gateway needs of one of its transactions to detect a duplicate and to derive its opening.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaggedTransaction {
     /// The tag of the payment id.
     pub id_tag: Tag,
@@ -211,6 +211,12 @@ impl MemberLog {
     pub fn create_cursor(&self, height: u64) -> Option<TreeCursor> {
         let [start, end] = [height + 1, u64::MAX].map(|bound| bound.to_be_bytes().to_vec());
         Some(TreeCursor::new(self.get_root()?, start..end))
+    }
+
+    /// Returns the last height of the segment whose chunk has `key` in a cursor.
+    pub fn parse_height(key: &[u8]) -> io::Result<u64> {
+        let bytes = key.try_into().map_err(|_| create_data_error("a chunk's key is no height"))?;
+        Ok(u64::from_be_bytes(bytes))
     }
 
     fn get_root(&self) -> Option<BlobId> {

@@ -1,6 +1,6 @@
 //! Pruning loses nothing, whoever is away and whatever ledger nodes send.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use curlew_api::Wait;
@@ -13,7 +13,7 @@ use curlew_messages::message::Message;
 use curlew_messages::segment::{SegmentReply, SegmentRequest};
 use curlew_messages::{AuditorId, FirmId, NodeId, codec};
 use curlew_rules::Outcome;
-use curlew_segments::{compress_blob, decompress_blob};
+use curlew_segments::{compress_blob, decompress_blob, may_read_blob};
 use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
 
 use crate::support::*;
@@ -249,6 +249,65 @@ fn import_that_is_interrupted_after_any_reply_loses_no_payment() {
             break;
         }
     }
+    assert_clean(simulation);
+}
+
+/// Gives the gateway of [`MEMBER`] one blob for each request, until it is ready or has had `max_chunk_count`
+/// chunks of its log. Returns those chunks.
+fn import_single_blobs(simulation: &mut Simulation, max_chunk_count: usize) -> Vec<Vec<u8>> {
+    let replies = Rc::<RefCell<Vec<_>>>::default();
+    let (withheld, is_sending) = (replies.clone(), Rc::new(Cell::new(false)));
+    let is_passed = is_sending.clone();
+    simulation.set_frame_filter(move |sender, recipient, frame| match codec::decode(frame) {
+        Ok(Message::SegmentReply { request_id, reply: SegmentReply::Blobs(blobs) })
+            if recipient == GATEWAY && !is_passed.get() =>
+        {
+            withheld
+                .borrow_mut()
+                .extend(blobs.first().map(|blob| (sender, request_id, blob.clone())));
+            false
+        }
+        _ => true,
+    });
+    let (mut chunks, end_ms) = (Vec::new(), simulation.now_ms() + TIMEOUT_MS);
+    while !simulation.is_gateway_ready(MEMBER) && chunks.len() < max_chunk_count {
+        assert!(simulation.now_ms() < end_ms);
+        for (sender, request_id, blob) in replies.take() {
+            // Only the member's gateway may read a chunk of its log.
+            chunks.extend(
+                (!may_read_blob(NodeId::Gateway(OTHER_MEMBER), &blob)).then(|| blob.to_vec()),
+            );
+            let message =
+                Message::SegmentReply { request_id, reply: SegmentReply::Blobs(vec![blob]) };
+            is_sending.set(true);
+            simulation.send_frame(sender, GATEWAY, message.to_frame());
+            is_sending.set(false);
+        }
+        simulation.run_for(10);
+    }
+    chunks
+}
+
+#[test]
+fn interrupted_import_continues_after_its_last_chunk_from_a_later_segment() {
+    let mut simulation =
+        start_simulation(Config { block_retention_ms: Some(2000), ..Config::new(0, 7) });
+    let payments = [(); 3].map(|()| complete_payments(&mut simulation)).concat();
+    prune_blocks(&mut simulation);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+    let first_chunks = import_single_blobs(&mut simulation, 3);
+    simulation.run_for(5000);
+    assert!(!simulation.is_gateway_ready(MEMBER));
+    // This completes a flush, which the simulator does not do periodically.
+    simulation.set_flush_stall(GATEWAY, false);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    let later_chunks = import_single_blobs(&mut simulation, usize::MAX);
+    assert!(!later_chunks.is_empty() && later_chunks.iter().all(|it| !first_chunks.contains(it)));
+    deliver_all_frames(&mut simulation);
+    assert_recognized(&mut simulation, &payments);
     assert_clean(simulation);
 }
 
