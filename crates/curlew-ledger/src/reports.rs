@@ -173,8 +173,10 @@ impl Ledger {
                 }
                 let (acceptance, missing) = (batch.acceptance(), closing.missing);
                 if !missing.is_empty() {
-                    maintenance
-                        .record_missing_seats(first_position..first_position + batch.size as u64);
+                    maintenance.record_missing_seats(
+                        &self.network,
+                        first_position..first_position + batch.size as u64,
+                    );
                 }
                 events.push(Event::Closed { batch: first_position, acceptance, missing });
             } else if let Some((acceptance, _)) = new_acceptance {

@@ -223,6 +223,10 @@ define_protocol_config! {
     checks_reshared_sums: bool = false, V4 => true;
     /// How long a campaign skips that check after it has failed, since a liar can make it time out.
     sum_check_pause_ms: u64 = 60_000;
+    /// The most separate ranges of transactions, and of totals, in a repair of corruption or of missing seats.
+    max_repair_range_count: usize = 1, V4 => 64;
+    /// During the repair of a loss, such a repair first moves the rows that lack a further holder.
+    has_early_repair_passes: bool = false, V4 => true;
     /// The most jobs of one campaign, if they do not slow each other down.
     max_reshare_job_count: u64 = 4, V4 => 16;
 
@@ -236,6 +240,8 @@ define_protocol_config! {
     reaudit_itemized_period_ms: u64 = 120_000;
     /// After preemptions for this long, in which no job has run to its end, a retry keeps its lock.
     reaudit_max_preemption_period_ms: u64 = 120_000;
+    /// For each rule, the most ranges whose latest re-audit the ledger remembers: one or two for each 131,072 positions.
+    max_baseline_range_count: usize = usize::MAX, V4 => 32_768;
     /// A re-audit records its stranded and expired payments, and holds back the end of retention.
     tracks_reaudit_gaps: bool = false, V3 => true;
     /// A re-audit yields to a checkpoint's repair, and does not wait for unresponsive auditors.

@@ -32,6 +32,7 @@ const TEST_LAYOUT: Layout = Layout {
     merged_chunk_count: 2,
     file_bytes: [12_000, 20_000],
     min_garbage_bytes: 8192,
+    max_recent_version_count: 2,
 };
 
 type Items = BTreeMap<u64, Vec<u8>>;

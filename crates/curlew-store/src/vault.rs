@@ -18,6 +18,7 @@ mod partition;
 mod root;
 mod row;
 mod scan;
+mod versions;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -149,7 +150,7 @@ impl DiskVault {
         std::mem::take(&mut self.memory.lock().corruption)
     }
 
-    /// Returns a range of positions that covers corrupt rows, until [`Self::clear_corruption`] clears it.
+    /// Returns the first range of positions that covers corrupt rows, until [`Self::clear_corruption`] clears it.
     /// It survives a restart.
     pub fn get_corrupt_positions(&self) -> Option<Range<u64>> {
         self.memory.lock().corrupt_positions.clone()

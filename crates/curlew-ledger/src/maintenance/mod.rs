@@ -151,8 +151,8 @@ impl Maintenance {
     }
 
     /// Records that some accepted transactions in `positions` have only 6 holders.
-    pub(crate) fn record_missing_seats(&mut self, positions: Range<u64>) {
-        self.services.resharing.record_missing_seats(positions);
+    pub(crate) fn record_missing_seats(&mut self, network: &Network, positions: Range<u64>) {
+        self.services.resharing.record_missing_seats(network, positions);
     }
 
     /// Records the `terms` of a new batch's transactions, and returns those that are barred.

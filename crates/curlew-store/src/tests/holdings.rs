@@ -9,9 +9,9 @@ use curlew_messages::maintenance::{JobId, ShareDigest};
 
 use super::vault::{create_move, insert_rows, list_vault_paths};
 use super::{SimulatedDisk, TestStore, open_vault};
-use crate::DiskVault;
 use crate::testing::scan_rows;
 use crate::vault::{Change, Columns, HoldingsCheck, Vault};
+use crate::{CorruptionKind, DiskVault};
 
 const POSITION_COUNT: u64 = 256;
 
@@ -147,4 +147,52 @@ fn uncounted_rows_hide_no_missing_ones() {
         let actual = vault.get_corrupt_positions();
         assert_eq!(actual, Some(0..end), "the missing rows are not reported");
     }
+}
+
+/// Adds a row to each of `partitions`, and returns the length of the root's longer copy.
+fn insert_partitions(vault: &DiskVault, disk: &SimulatedDisk, partitions: Range<u64>) -> usize {
+    for index in partitions {
+        insert_rows(vault, 128 * index..128 * index + 1);
+        vault.sync_rows().unwrap();
+    }
+    vault.apply(vault.get_height() + 1, &[]).unwrap();
+    let paths = ["/store/vault/root.0", "/store/vault/root.1"];
+    paths
+        .map(|path| disk.edit_file(path.as_ref(), |content| content.len()))
+        .into_iter()
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn root_does_not_grow_with_the_partitions() {
+    let disk = SimulatedDisk::default();
+    let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+    let expected = insert_partitions(&vault, &disk, 0..10);
+    assert_eq!(insert_partitions(&vault, &disk, 10..600), expected);
+}
+
+#[test]
+fn old_manifest_or_table_of_versions_is_reported_after_a_restart() {
+    let original_disk = SimulatedDisk::default();
+    let vault = open_vault(&original_disk, BTreeSet::new()).unwrap();
+    insert_partitions(&vault, &original_disk, 0..10);
+    let backup = original_disk.copy_disk();
+    insert_rows(&vault, 1..5);
+    insert_partitions(&vault, &original_disk, 10..20);
+    let restart = |prefixes: &[&str]| {
+        let disk = original_disk.copy_disk();
+        prefixes.iter().for_each(|prefix| restore_files(&disk, &backup, prefix.as_ref()));
+        let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+        while vault.scrub_next_partition(|_| {}).unwrap() {}
+        let corruption = vault.take_corruption();
+        let has_lost_root = corruption.iter().any(|it| matches!(it.kind, CorruptionKind::Root));
+        (has_lost_root, vault.get_corrupt_positions())
+    };
+    let [partition, first, second] =
+        ["/store/vault/0000/0000000", "/store/vault/versions.0", "/store/vault/versions.1"];
+    assert_eq!(restart(&[]), (false, None));
+    assert_eq!(restart(&[partition]), (false, Some(0..128)));
+    assert_eq!([restart(&[first]), restart(&[second])], [(false, None), (false, None)]);
+    assert!(restart(&[partition, first, second]).0);
 }

@@ -23,6 +23,8 @@ pub(crate) struct Layout {
     pub(crate) file_bytes: [u64; 2],
     /// A file with less garbage is not compacted.
     pub(crate) min_garbage_bytes: u64,
+    /// The most manifest versions that the root keeps itself.
+    pub(crate) max_recent_version_count: usize,
 }
 
 impl Layout {
@@ -32,6 +34,7 @@ impl Layout {
         merged_chunk_count: 16,
         file_bytes: [4 << 20, 32 << 20],
         min_garbage_bytes: 256 << 10,
+        max_recent_version_count: 256,
     };
 
     pub(super) fn get_partition(&self, position: u64) -> u64 {

@@ -124,9 +124,8 @@ impl Mirror {
         let plaintext = header.cipher.open_in_place(nonce, aad, &mut bytes).ok();
         // The value of an earlier release ends before the added fields.
         let value = plaintext.and_then(|bytes| {
-            codec::decode(bytes)
-                .or_else(|_| codec::with_fields_of(ProtocolVersion::V2, || codec::decode(bytes)))
-                .ok()
+            let mut versions = ProtocolVersion::ALL.into_iter().rev();
+            versions.find_map(|it| codec::with_fields_of(it, || codec::decode(bytes)).ok())
         });
         Ok((sequence, value.ok_or(ReadError::Corrupt)?))
     }

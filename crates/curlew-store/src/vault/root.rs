@@ -1,8 +1,9 @@
-//! The vault's root: the only part that a restart reads.
+//! The vault's root, which most operations rewrite. Its size does not depend on the history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use curlew_messages::maintenance::reshare::MIN_REPAIR_GAP;
 use curlew_messages::maintenance::{JobId, TOTALS_START};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::interface::ShareTally;
 use super::layout::list_partition_directories;
 use super::mirror::Mirror;
-use super::partition::{ManifestVersion, Partition};
+use super::partition::Partition;
+use super::versions::ManifestVersions;
 use crate::directory::{Directory, VAULT};
 use crate::error::{Corruption, CorruptionKind, Result};
 
@@ -44,8 +46,7 @@ pub(super) struct Root {
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) tally: ShareTally,
     /// By partition, the durable manifest whose shares `tally` includes. Its manifest may be later.
-    #[serde(with = "curlew_messages::codec::since_v3")]
-    pub(super) manifest_versions: BTreeMap<u64, ManifestVersion>,
+    pub(super) manifest_versions: ManifestVersions,
     /// An old copy of a manifest lacks the changes from this height on.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) replay_height: Option<u64>,
@@ -55,16 +56,19 @@ pub(super) struct Root {
 }
 
 impl Root {
-    /// Reads the root, or rebuilds it and reports that in `damage`.
+    /// Reads the root, or rebuilds it and reports that in `corruption`.
     pub(super) fn open(
         directory: &Directory,
         corruption: &mut Vec<Corruption>,
     ) -> Result<(Mirror, Self)> {
         let path = directory.get_path(VAULT).join(ROOT_NAME);
-        let (mirror, copies) = Mirror::open(directory, path.clone(), ROOT_IDENTIFIER)?;
-        if let Some(root) = copies.into_iter().next() {
-            return Ok((mirror, root));
-        }
+        let (mirror, copies) = Mirror::open(directory, path, ROOT_IDENTIFIER)?;
+        let root = copies.into_iter().next();
+        Ok((mirror, root.map_or_else(|| Self::rebuild(directory, corruption), Ok)?))
+    }
+
+    /// Returns the root that the partitions imply, and reports the loss of the stored one in `corruption`.
+    pub(super) fn rebuild(directory: &Directory, corruption: &mut Vec<Corruption>) -> Result<Self> {
         let mut root = Self::default();
         for index in list_partition_directories(directory)? {
             root.partitions.insert(index..index + 1);
@@ -76,9 +80,10 @@ impl Root {
         if !root.partitions.is_empty() {
             // Height 0 would mean a new vault. From height 1, every change is applied again.
             root.height = 1;
+            let path = directory.get_path(VAULT).join(ROOT_NAME);
             corruption.push(Corruption { path, kind: CorruptionKind::Root });
         }
-        Ok((mirror, root))
+        Ok(root)
     }
 
     /// Returns the first existing partition in `partitions`.
@@ -88,9 +93,31 @@ impl Root {
     }
 }
 
-/// Returns one range that covers the transactions among `positions`, or else the totals.
+/// Returns the range of the next report: the first of `positions`, with those that follow it closely. It has
+/// either transactions or totals.
 pub(super) fn cover_corrupt_positions(positions: &RangeSet<u64>) -> Option<Range<u64>> {
-    let start = positions.first()?.start;
-    let mut ranges = positions.iter();
-    Some(start..ranges.rfind(|range| range.start < TOTALS_START || start >= TOTALS_START)?.end)
+    let mut covered = positions.first()?.clone();
+    for range in positions.iter().skip(1) {
+        let starts_totals = covered.start < TOTALS_START && range.start >= TOTALS_START;
+        if starts_totals || range.start - covered.end >= MIN_REPAIR_GAP {
+            break;
+        }
+        covered.end = range.end;
+    }
+    Some(covered)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distant_corruption_is_reported_separately() {
+        let (distant, totals) = (8 << 20..9 << 20, TOTALS_START..TOTALS_START + 9);
+        let mut positions = RangeSet::from_iter([1..5, 900..1000, distant.clone(), totals.clone()]);
+        let reports = std::iter::from_fn(|| {
+            cover_corrupt_positions(&positions).inspect(|it| positions.remove(it.clone()))
+        });
+        assert_eq!(Vec::from_iter(reports), [1..1000, distant, totals]);
+    }
 }

@@ -46,6 +46,9 @@ impl Writer {
     ) -> Result<Self> {
         let mut corruption = Vec::new();
         let (root_mirror, mut root) = Root::open(&directory, &mut corruption)?;
+        if !root.manifest_versions.load_table(&directory, &root.partitions)? {
+            root = Root::rebuild(&directory, &mut corruption)?;
+        }
         let had_tally = std::mem::replace(&mut root.has_tally, true);
         let process_id = u64::from_le_bytes(generate_random_bytes());
         let mut writer = Self {
@@ -66,7 +69,12 @@ impl Writer {
     }
 
     pub(super) fn write_root(&mut self) -> Result<()> {
-        self.root_mirror.write(&self.directory, &self.root)
+        self.root_mirror.write(&self.directory, &self.root)?;
+        if self.root.manifest_versions.count_recent() > self.layout.max_recent_version_count {
+            self.root.manifest_versions.write_table(&self.directory)?;
+            self.root_mirror.write(&self.directory, &self.root)?;
+        }
+        Ok(())
     }
 
     /// Records the shares that `check` shows to be missing. The first call of a process reads every
@@ -97,6 +105,7 @@ impl Writer {
         }
         Partition::create(&self.directory, index, self.process_id)?;
         self.root.partitions.insert(index..index + 1);
+        self.root.manifest_versions.set(index, ManifestVersion::default());
         self.write_root()
     }
 
@@ -134,7 +143,8 @@ impl Writer {
         let manifest = manifests.into_iter().next().unwrap_or_default();
         let files = BlobReader::open(&self.directory, &path, &manifest.table)?;
         let needs_update = mirror.has_invalid_copy()
-            || self.root.manifest_versions.get(&index) != Some(&manifest.version);
+            || manifest.version == ManifestVersion::default()
+            || manifest.version != self.root.manifest_versions.get(index);
         Ok(Snapshot { chunks: manifest.chunks, files, needs_update })
     }
 
@@ -163,7 +173,7 @@ impl Writer {
         let path = partition.path.clone();
         let mut corrupt_positions = Vec::new();
         let previous = std::mem::take(&mut partition.manifests).into_iter().next();
-        let counted = self.root.manifest_versions.get(&index).copied().unwrap_or_default();
+        let counted = self.root.manifest_versions.get(index);
         if previous.as_ref().is_none_or(|manifest| manifest.version < counted) {
             corrupt_positions.push(self.layout.get_positions(index));
             match &previous {
@@ -203,13 +213,13 @@ impl Writer {
         }
         partition.mirror.write(directory, &manifest)?;
         self.root.tally.shares += version.shares - counted.shares;
-        self.root.manifest_versions.insert(index, version);
+        self.root.manifest_versions.set(index, version);
         partition.remove_unused_files(directory, &manifest.table)?;
         if !manifest.chunks.is_empty() {
             return Ok(Some(manifest));
         }
         self.root.partitions.remove(index..index + 1);
-        self.root.manifest_versions.remove(&index);
+        self.root.manifest_versions.remove(index);
         self.write_root()?;
         partition.remove(directory).map(|()| None)
     }

@@ -27,6 +27,28 @@ fn rows_with_the_fewest_holders_move_first() {
 }
 
 #[test]
+fn rows_with_a_lost_and_a_corrupt_holder_move_before_those_with_one_of_them() {
+    // With so many members, a job covers under 600 positions, and the repair of the loss begins with two.
+    let config = Config { member_count: 255, ..create_config(2) };
+    let (mut network, lost, corrupt) =
+        (Network::from_config(config, 1600), AuditorId(0), AuditorId(1));
+    let mut rows = network.simulation.list_rows();
+    rows.retain(|_, rows| rows.iter().filter(|it| [lost, corrupt].contains(&it.0)).count() == 2);
+    let expected = Vec::from_iter(rows.into_keys().filter(|&position| position > 1400));
+    network.simulation.set_post_filter(|_| false);
+    network.lose_auditors(&[lost]);
+    network.simulation.corrupt_rows(corrupt, 1401..1601);
+    assert!(network.simulation.run_until(TIMEOUT_MS, |it| it.get_status().campaigns.len() == 2));
+    network.simulation.set_post_filter(|_| true);
+    network.wait_for_event(
+        |it| matches!(it, ReshareEvent::Committed(it) if it.positions.iter().any(|at| at > 1400)),
+    );
+    assert!(
+        network.list_commits().iter().any(|it| it.positions.iter().eq(expected.iter().copied()))
+    );
+}
+
+#[test]
 fn batch_without_verdicts_stays_and_the_jobs_after_it_keep_their_size() {
     // With so many members, a job moves about 300 flows.
     const PAYMENT_COUNT: u64 = 400;

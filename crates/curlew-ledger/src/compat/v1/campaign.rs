@@ -318,6 +318,7 @@ impl From<Campaign> for super::Campaign {
             last_start_ms: 0,
             failed_job_count: 0,
             sum_check_due_ms: 0,
+            early_pass_count: 0,
             last_start_height: old.last_start_height,
         }
     }

@@ -323,7 +323,7 @@ impl Checkpoints {
                 let totals = self.store_totals(context, &task, resharing);
                 let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
                 if missing.is_some() && !totals.is_empty() {
-                    resharing.record_missing_seats(totals.clone());
+                    resharing.record_missing_seats(context.network, totals.clone());
                 }
                 context.emit(MaintenanceEvent::Checkpointed(Box::new(Completion {
                     job,

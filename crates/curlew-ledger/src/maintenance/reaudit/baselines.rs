@@ -63,6 +63,15 @@ impl Baselines {
         (Some(Baseline { policy_version, heights: heights.into_iter().collect() }), end)
     }
 
+    /// Forgets the lowest positions beyond `max_range_count` ranges. Their re-audits then start from the
+    /// original verdicts, which costs more and gives the same result.
+    pub(super) fn truncate(&mut self, max_range_count: usize) {
+        let excess_count = self.0.len().saturating_sub(max_range_count);
+        if let Some((last, _)) = self.0.iter().take(excess_count).last() {
+            self.0.remove(0..last.end);
+        }
+    }
+
     /// Forgets the positions below `retained_start`.
     pub(super) fn remove_expired(&mut self, retained_start: u64) {
         if self.0.first_range_value().is_some_and(|(first, _)| first.start < retained_start) {
@@ -73,6 +82,8 @@ impl Baselines {
 
 #[cfg(test)]
 mod tests {
+    use curlew_messages::{ProtocolVersion, codec};
+
     use super::*;
 
     fn create_baseline(policy_version: u64, heights: &[u64]) -> Option<Baseline> {
@@ -90,6 +101,26 @@ mod tests {
         assert_eq!(baselines.find_baseline(&(30..45), 4), (create_baseline(3, &[9]), 45));
         assert_eq!(baselines.find_baseline(&(30..99), 3), (create_baseline(2, &[6]), 40));
         assert_eq!(baselines.find_baseline(&(40..99), 3), (None, 99));
+    }
+
+    #[test]
+    fn daily_passes_over_ten_years_keep_the_latest_positions_in_bounded_state() {
+        const JOB_LENGTH: u64 = 1 << 17;
+        let max_range_count = ProtocolVersion::LATEST.config().max_baseline_range_count;
+        let (mut baselines, end) =
+            (Baselines::default(), 180_000_000_000 / JOB_LENGTH * JOB_LENGTH);
+        // Only the last 100,000 jobs of a pass leave a trace.
+        for version in [1, 2] {
+            for start in (end - 100_000 * JOB_LENGTH..end).step_by(JOB_LENGTH as usize) {
+                let height = version * end / JOB_LENGTH + start / JOB_LENGTH;
+                baselines.add_block(&(start..start + JOB_LENGTH), version, height);
+                baselines.truncate(max_range_count);
+            }
+        }
+        assert!(codec::compute_length(&baselines) < 1 << 20);
+        let first = end - max_range_count as u64 * JOB_LENGTH;
+        assert_eq!(baselines.find_baseline(&(1..end), 3), (None, first));
+        assert_eq!(baselines.find_baseline(&(first..end), 3).0.unwrap().policy_version, 2);
     }
 
     #[test]

@@ -184,6 +184,7 @@ impl Reaudits {
         for reaudit in &mut self.reaudits {
             let baselines = self.baselines.entry(reaudit.rule_version().rule).or_default();
             reaudit.advance_jobs(context, resharing, baselines);
+            baselines.truncate(context.network.protocol().max_baseline_range_count);
             if context.network.protocol().preempts_reaudits && resharing.has_checkpoint_request() {
                 reaudit.preempt_jobs(context);
             }

@@ -106,6 +106,9 @@ pub(super) struct Campaign {
     /// The ledger time from which jobs have a sum check again.
     #[serde(with = "curlew_messages::codec::since_v4")]
     pub(super) sum_check_due_ms: u64,
+    /// The passes that [`Self::add_early_passes`] has added.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    early_pass_count: u8,
 }
 
 impl Campaign {
@@ -168,6 +171,7 @@ impl Campaign {
             last_start_ms: context.now.confirmed_ms,
             failed_job_count: 0,
             sum_check_due_ms: 0,
+            early_pass_count: 0,
         }
     }
 
@@ -187,12 +191,29 @@ impl Campaign {
         self.untried.is_empty() && self.running_job_count == 0
     }
 
-    /// Adds `ranges` to a campaign of one pass, and makes it select the generations up to this block.
+    /// Makes a campaign that began with one pass have `pass_count` passes before it, over its untried ranges.
+    pub(super) fn add_early_passes(&mut self, pass_count: u8) {
+        let last_pass = self.scope.max_holder_count;
+        while self.early_pass_count < pass_count {
+            self.early_pass_count += 1;
+            let details = ReshareDetails::new(last_pass - self.early_pass_count);
+            let tasks = self.untried.iter().filter(|it| it.details.max_holder_count == last_pass);
+            for range in Vec::from_iter(tasks.rev().map(|task| task.range.clone())) {
+                self.status.position_count += range.end - range.start;
+                self.untried.push_front(ReshareTask::new(range, details.clone()));
+            }
+        }
+    }
+
+    /// Adds `ranges` to the last pass of a campaign, and makes it select the generations up to this block.
     pub(super) fn add_ranges(&mut self, context: &Context<'_>, ranges: Vec<Range<u64>>) {
         self.start_height = context.now.height;
         for range in ranges {
-            let contains_range =
-                |task: &ReshareTask| task.range.start <= range.start && range.end <= task.range.end;
+            let contains_range = |task: &ReshareTask| {
+                task.details.max_holder_count == self.scope.max_holder_count
+                    && task.range.start <= range.start
+                    && range.end <= task.range.end
+            };
             if !self.untried.iter().chain(&self.retries).any(contains_range) {
                 self.status.position_count += range.end - range.start;
                 let details = ReshareDetails::new(self.scope.max_holder_count);
@@ -231,6 +252,7 @@ impl Campaign {
     /// Whether the campaign runs even while the network is congested.
     pub(super) fn is_urgent(&self) -> bool {
         !matches!(self.status.purpose, Purpose::MissingSeats | Purpose::Refresh)
+            || self.get_priority().1 < self.scope.max_holder_count
     }
 
     /// Whether a task that overlaps `range` has repeatedly moved nothing.

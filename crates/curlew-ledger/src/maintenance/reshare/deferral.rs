@@ -30,7 +30,7 @@ pub(super) struct StrandedCorruption {
     withdrawal_height: u64,
 }
 
-fn repairs_loss(campaign: &Campaign) -> bool {
+pub(super) fn repairs_loss(campaign: &Campaign) -> bool {
     matches!(campaign.status.purpose, Purpose::Loss(_))
 }
 
@@ -61,7 +61,11 @@ impl Resharing {
             self.campaigns.values().find(|it| it.status.purpose == Purpose::Corruption(auditor));
         let deferred = self.deferred_repairs.get(&auditor).map_or(&[][..], |it| &it.corrupt_ranges);
         let corrupt_ranges = [running.map_or(&[][..], |it| &it.scope.ranges), deferred].concat();
-        let ranges = restrict_ranges(ranges, &corrupt_ranges);
+        let ranges = restrict_ranges(
+            ranges,
+            &corrupt_ranges,
+            context.network.protocol().max_repair_range_count,
+        );
         if ranges.iter().all(Range::is_empty) {
             return None;
         }
@@ -139,7 +143,8 @@ impl Resharing {
         let all_ranges = self.create_full_scope(context, Vec::new()).ranges;
         let known = self.stranded_corruption.ranges.entry(auditor).or_default();
         known.extend(ranges);
-        *known = restrict_ranges(&all_ranges, known);
+        *known =
+            restrict_ranges(&all_ranges, known, context.network.protocol().max_repair_range_count);
     }
 
     /// Repairs the remaining losses once more, since their campaigns may have stranded rows that have 4

@@ -13,6 +13,7 @@ mod deferral;
 mod disputes;
 mod evidence;
 mod planning;
+mod ranges;
 mod scheduling;
 mod seats;
 mod suspects;
@@ -37,6 +38,7 @@ pub(crate) use self::campaign::Scope;
 use self::compat::drains::StrandedRows;
 use self::deferral::{DeferredRepair, StrandedCorruption};
 use self::disputes::Disputes;
+use self::ranges::{MissingSeats, restrict_ranges};
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -77,8 +79,7 @@ pub(crate) struct Resharing {
     finished: VecDeque<CampaignStatus>,
     attempts: JobDriver<Attempt>,
     suspects: Suspects,
-    /// Ranges of transactions and of totals that cover the rows with only 6 acknowledged holders.
-    missing_seats: [Option<Range<u64>>; 2],
+    missing_seats: MissingSeats,
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
     #[serde(with = "curlew_messages::codec::since_v3")]
@@ -110,7 +111,7 @@ impl Default for Resharing {
             finished: VecDeque::new(),
             attempts: JobDriver::default(),
             suspects: Suspects::default(),
-            missing_seats: [None, None],
+            missing_seats: MissingSeats::default(),
             missing_seats_due_ms: None,
             last_refresh_ms: 0,
             deferred_repairs: BTreeMap::new(),
@@ -121,20 +122,6 @@ impl Default for Resharing {
             unconfirmed_repairs: BTreeSet::new(),
         }
     }
-}
-
-fn cover_ranges(known: Option<Range<u64>>, range: Range<u64>) -> Range<u64> {
-    known.map_or(range.clone(), |known| known.start.min(range.start)..known.end.max(range.end))
-}
-
-/// Returns the shortest part of each of `ranges` that covers its intersections with `selected`.
-fn restrict_ranges(ranges: &[Range<u64>], selected: &[Range<u64>]) -> Vec<Range<u64>> {
-    let restrict_range = |range: &Range<u64>| {
-        let parts = selected.iter().map(|it| it.start.max(range.start)..it.end.min(range.end));
-        let parts = parts.filter(|part| !part.is_empty());
-        parts.fold(None, |known, part| Some(cover_ranges(known, part))).unwrap_or_default()
-    };
-    ranges.iter().map(restrict_range).collect()
 }
 
 /// Keeps the latest [`MAX_FINISHED_COUNT`] of `finished`, and those whose result a late command needs: the
@@ -227,7 +214,8 @@ impl Resharing {
             self.campaigns.extract_if(.., |_, campaign| campaign.status.purpose == purpose);
         let ranges: Vec<_> =
             earlier.flat_map(|(_, campaign)| campaign.scope.ranges).chain(ranges).collect();
-        scope.ranges = restrict_ranges(&scope.ranges, &ranges);
+        let max_count = context.network.protocol().max_repair_range_count;
+        scope.ranges = restrict_ranges(&scope.ranges, &ranges, max_count);
         self.start_campaign(
             context,
             purpose,
@@ -265,9 +253,8 @@ impl Resharing {
     }
 
     /// Records that some rows in `positions` have only 6 holders.
-    pub(super) fn record_missing_seats(&mut self, positions: Range<u64>) {
-        let known = &mut self.missing_seats[usize::from(positions.start >= TOTALS_START)];
-        *known = Some(cover_ranges(known.take(), positions));
+    pub(super) fn record_missing_seats(&mut self, network: &Network, positions: Range<u64>) {
+        self.missing_seats.add_range(positions, network.protocol().max_repair_range_count);
     }
 
     pub(super) fn apply_post(
@@ -308,7 +295,7 @@ impl Resharing {
                 self.latest_non_receivers = attempt.assignment.excluded;
             }
             if progress.has_missing_seats {
-                self.record_missing_seats(attempt.task.range.clone());
+                self.record_missing_seats(context.network, attempt.task.range.clone());
             }
             if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
                 campaign.running_job_count -= 1;
@@ -436,8 +423,7 @@ impl Resharing {
     /// Whether some rows may have only 6 acknowledgements.
     pub(super) fn has_unacknowledged_seats(&self) -> bool {
         let mut purposes = self.campaigns.values().map(|campaign| &campaign.status.purpose);
-        self.missing_seats.iter().any(Option::is_some)
-            || purposes.any(|purpose| *purpose == Purpose::MissingSeats)
+        !self.missing_seats.is_empty() || purposes.any(|purpose| *purpose == Purpose::MissingSeats)
     }
 
     /// Whether a repair of the loss of `auditor` is running or due. Once it has ended, the loss stays in

@@ -1,10 +1,13 @@
 //! The start of the campaigns that nobody requests: scheduled refreshes and repairs of missing seats.
 
+use curlew_crypto::THRESHOLD;
 use curlew_messages::maintenance::Losses;
 use curlew_messages::maintenance::reshare::{CampaignId, Purpose};
 
+use super::deferral::repairs_loss;
 use super::{INCOMPLETE_HOLDER_COUNT, Resharing, Scope};
 use crate::maintenance::Context;
+use crate::maintenance::round::count_firms;
 
 /// With this many running repairs of missing seats, the latest one takes on further ranges.
 const MAX_MISSING_SEAT_CAMPAIGN_COUNT: usize = 4;
@@ -13,6 +16,25 @@ impl Resharing {
     pub(super) fn start_due_campaigns(&mut self, context: &Context<'_>) {
         self.start_due_refresh(context);
         self.start_due_repair(context);
+        self.add_early_passes(context);
+    }
+
+    /// The repair of a loss counts only lost holders in its passes. While one runs, the repairs of corruption
+    /// and of missing seats therefore begin with their rows that have a lost holder too.
+    fn add_early_passes(&mut self, context: &Context<'_>) {
+        if !context.network.protocol().has_early_repair_passes
+            || !self.campaigns.values().any(repairs_loss)
+        {
+            return;
+        }
+        let lost = self.losses.iter().map(|(auditor, _)| auditor);
+        let pass_count =
+            count_firms(context.network, lost).min(INCOMPLETE_HOLDER_COUNT as usize - THRESHOLD);
+        for campaign in self.campaigns.values_mut() {
+            if matches!(campaign.status.purpose, Purpose::Corruption(_) | Purpose::MissingSeats) {
+                campaign.add_early_passes(pass_count as u8);
+            }
+        }
     }
 
     /// Returns the running campaigns with `purpose`, oldest first.
@@ -41,7 +63,7 @@ impl Resharing {
 
     /// Several repairs may run, so that a row that cannot move does not stop the repair of later ones.
     fn start_due_repair(&mut self, context: &Context<'_>) {
-        if self.missing_seats.iter().all(Option::is_none) {
+        if self.missing_seats.is_empty() {
             return;
         }
         let (now_ms, is_fair) =
@@ -60,7 +82,7 @@ impl Resharing {
         if now_ms < due_ms {
             return;
         }
-        let ranges = std::mem::take(&mut self.missing_seats).into_iter().flatten().collect();
+        let ranges = self.missing_seats.take_ranges();
         let is_at_limit = is_fair && running.len() >= MAX_MISSING_SEAT_CAMPAIGN_COUNT;
         match running.last().filter(|_| is_at_limit).and_then(|id| self.campaigns.get_mut(id)) {
             Some(campaign) => campaign.add_ranges(context, ranges),

@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::AuditorId;
 
+/// Ranges that need a repair are merged if fewer positions lie between them. Moving one auditor's rows of
+/// such a gap takes about as long as a separate report and job.
+pub const MIN_REPAIR_GAP: u64 = 1 << 20;
+
 /// Identifies a campaign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CampaignId(pub u64);

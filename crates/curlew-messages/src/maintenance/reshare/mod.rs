@@ -4,7 +4,7 @@ mod campaign;
 mod message;
 mod placement;
 
-pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
+pub use self::campaign::{CampaignId, CampaignStatus, MIN_REPAIR_GAP, Purpose};
 pub use self::message::{
     Blame, Commit, Inconsistency, Plan, RepairMode, ReshareEvent, ResharePost, Selector, Start,
     Stored, TagResults,
