@@ -170,7 +170,7 @@ impl Genesis {
             return Err(GenesisError::Version(self.version));
         }
         let Parameters { schedule, day_windows, block_retention_ms, .. } = self.parameters;
-        Setting::apply_all(&[], (schedule, day_windows, block_retention_ms))
+        Setting::apply_all(&[], (schedule, day_windows, block_retention_ms, Default::default()))
             .map_err(GenesisError::Schedule)?;
         for (list, actual, minimum, maximum) in [
             ("firms", self.firms.len(), COMMITTEE_SIZE, MAX_FIRM_COUNT),

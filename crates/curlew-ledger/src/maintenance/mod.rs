@@ -32,7 +32,7 @@ use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
 use curlew_messages::maintenance::day::{BarReason, ClockReading, WallTime};
 use curlew_messages::maintenance::{
     Approval, ApprovalReceipt, ApprovalRequest, BlockRetention, DiskCounter, DiskReport,
-    MaintenanceEvent, Post, Schedule, Status, UnrecordedPart,
+    MaintenanceEvent, Post, ReauditWindow, Schedule, Status, UnrecordedPart,
 };
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{IndexSet, Network, Outcomes};
@@ -81,6 +81,8 @@ struct Services {
     reaudits: Reaudits,
     write_offs: WriteOffs,
     block_retention: BlockRetention,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    reaudit_window: ReauditWindow,
     /// It runs in place of `checkpoints` while the blocks can be those of release 0.1.0.
     #[serde(with = "curlew_messages::codec::since_v3")]
     stuck_checkpoint: Option<StuckCheckpoint>,
@@ -282,6 +284,7 @@ impl Maintenance {
             positions: resharing.retained_start..main_path.next_position,
             schedule: self.schedule,
             block_retention: self.block_retention(),
+            reaudit_window: self.services.reaudit_window,
             campaigns: resharing.list_campaigns(),
             deferred_repairs: resharing.list_deferred_repairs(),
             leavers: self.services.membership.list_leavers(main_path.network, resharing),

@@ -53,6 +53,12 @@ impl Retention {
         }
     }
 
+    /// Returns a position below which all transactions are at least `age_ms` old at `now_ms`.
+    pub(super) fn find_old_end(&self, now_ms: u64, age_ms: u64) -> u64 {
+        let old = self.marks.iter().take_while(|&&(time_ms, _)| now_ms - time_ms >= age_ms);
+        old.last().map_or(0, |&(_, position)| position)
+    }
+
     fn add_mark(&mut self, now_ms: u64, position: u64) {
         let is_due =
             |last: &(u64, u64)| now_ms - last.0 >= self.mark_interval_ms && position > last.1;

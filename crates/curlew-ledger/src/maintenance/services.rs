@@ -1,14 +1,31 @@
 //! Passes posts and motions to the services, and advances the services in the order of their priority.
 
+use std::ops::Range;
+
+use curlew_messages::maintenance::reaudit::Request;
 use curlew_messages::maintenance::reshare::CampaignId;
 use curlew_messages::maintenance::{
-    Approval, Decision, MaintenanceEvent, Motion, Post, PostBody, Setting,
+    Approval, Decision, MaintenanceEvent, Motion, Post, PostBody, Setting, Settings,
 };
 
 use super::membership::MembershipError;
 use super::{Context, Services};
 
 impl Services {
+    pub(super) fn get_settings(&self, context: &Context<'_>) -> Settings {
+        (context.schedule, self.days.windows, self.block_retention, self.reaudit_window)
+    }
+
+    /// Returns the positions of `request`. One without any bound covers only the re-audit window.
+    pub(super) fn get_reaudit_range(&self, context: &Context<'_>, request: &Request) -> Range<u64> {
+        match self.reaudit_window.0.filter(|_| request.range == (0..u64::MAX)) {
+            Some(window_ms) => {
+                self.retention.find_old_end(context.now.time_ms, window_ms)..u64::MAX
+            }
+            None => request.range.clone(),
+        }
+    }
+
     pub(super) fn apply_post(
         &mut self,
         context: &mut Context<'_>,
@@ -71,9 +88,8 @@ impl Services {
             Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
             Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
             Motion::ChangeSchedule(settings) => {
-                let current = (context.schedule, self.days.windows, self.block_retention);
-                (context.schedule, self.days.windows, self.block_retention) =
-                    Setting::apply_all(&settings, current)?;
+                (context.schedule, self.days.windows, self.block_retention, self.reaudit_window) =
+                    Setting::apply_all(&settings, self.get_settings(context))?;
                 Ok(None)
             }
             Motion::ChangeRoster(changes) => {
@@ -92,6 +108,8 @@ impl Services {
                 result.map(|()| None).map_err(|error| error.to_string())
             }
             Motion::Reaudit(request) | Motion::ReauditDates(request, _) => {
+                let request =
+                    Request { range: self.get_reaudit_range(context, &request), ..request };
                 self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
             }
             Motion::CancelReaudit(rule_version) => self

@@ -117,8 +117,12 @@ impl BlockRetention {
     }
 }
 
+/// The age, in milliseconds, up to which a re-audit without a range covers payments; `None` covers all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReauditWindow(pub Option<u64>);
+
 /// All that [`Setting`]s change.
-pub type Settings = (Schedule, Option<DayWindows>, BlockRetention);
+pub type Settings = (Schedule, Option<DayWindows>, BlockRetention, ReauditWindow);
 
 /// A new value for one field of the [`Settings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +143,10 @@ pub enum Setting {
     FutureDays(Option<u16>),
     /// The [`BlockRetention`].
     BlockRetention(Option<u64>),
+    /// The [`ReauditWindow`].
+    ReauditWindow(
+        #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] Option<u64>,
+    ),
 }
 
 impl Setting {
@@ -148,7 +156,7 @@ impl Setting {
     /// Returns the current values with `settings` applied, if the result is valid.
     pub fn apply_all(
         settings: &[Self],
-        (mut schedule, mut windows, mut block_retention): Settings,
+        (mut schedule, mut windows, mut block_retention, mut reaudit_window): Settings,
     ) -> Result<Settings, String> {
         for &setting in settings {
             match setting {
@@ -162,13 +170,15 @@ impl Setting {
                 Self::PastDays(value) => windows.get_or_insert_default().past_day_count = value,
                 Self::FutureDays(value) => windows.get_or_insert_default().future_day_count = value,
                 Self::BlockRetention(value) => block_retention.0 = value,
+                Self::ReauditWindow(value) => reaudit_window.0 = value,
             }
         }
         schedule
             .validate()
             .and(windows.unwrap_or_default().validate())
             .and(check_duration("block_retention_ms", block_retention.0))
-            .map(|()| (schedule, windows, block_retention))
+            .and(check_duration("reaudit_window_ms", reaudit_window.0))
+            .map(|()| (schedule, windows, block_retention, reaudit_window))
     }
 }
 

@@ -13,7 +13,7 @@ use curlew_messages::maintenance::reaudit::{
     KeyEncodingStart, ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult,
     RuleVersion, list_gaps,
 };
-use curlew_messages::maintenance::{Motion, Status};
+use curlew_messages::maintenance::{Motion, Setting, Status};
 use curlew_messages::{Network, NodeId};
 use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::{MemberId, SettlementDate};
@@ -46,9 +46,9 @@ pub struct ReauditArguments {
     /// The rule to evaluate
     #[arg(long, value_name = "RULE", value_parser = parse_rule())]
     rule: Rule,
-    /// The first position
-    #[arg(long, value_name = "POSITION", default_value_t = 0)]
-    from: u64,
+    /// The first position [default: the first of all, or without any bound, of the schedule's reaudit_window]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<u64>,
     /// The last position [default: the latest when a quorum has approved]
     #[arg(long, value_name = "POSITION")]
     to: Option<u64>,
@@ -92,9 +92,9 @@ pub async fn run_reaudit(
         cancel,
         operators,
     } = arguments;
-    let last = to.unwrap_or(u64::MAX);
-    ensure!(from <= last, "--from is {from}, expected at most --to, which is {last}");
-    let range = from..last.saturating_add(1);
+    let (first, last) = (from.unwrap_or(0), to.unwrap_or(u64::MAX));
+    ensure!(first <= last, "--from is {first}, expected at most --to, which is {last}");
+    let range = first..last.saturating_add(1);
     if let Some(position) = certificate {
         let (ledger, format) = (operators.connect_reader().await?, output.unwrap_or(Format::Json));
         return print_certificate(ledger, rule, policy_version, position, format).await;
@@ -113,7 +113,18 @@ pub async fn run_reaudit(
         return cancel_reaudit(&mut operators, rule, version, format).await;
     }
     let date_bounds = dates.get_bounds();
-    let (mut operators, range) = dates.select_positions(operators, range).await?;
+    let (mut operators, mut range) = dates.select_positions(operators, range).await?;
+    if policy_version.is_none()
+        && range == (0..u64::MAX)
+        && let window @ Some(_) = operators.get_status().await?.reaudit_window.0
+    {
+        let (option, value) = Setting::ReauditWindow(window).format_option();
+        match from {
+            // The ledger applies the window to a range from 0, and positions start at 1.
+            Some(_) => range.start = 1,
+            None => print_notice!("the {option} is {value}; `--from 1` covers older payments too"),
+        }
+    }
     let version = match policy_version {
         None => {
             request_reaudit(

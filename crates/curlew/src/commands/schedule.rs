@@ -27,6 +27,9 @@ pub enum ScheduleCommand {
 pub struct ScheduleArguments {
     #[command(flatten)]
     schedule: ScheduleOptions,
+    /// The age up to which `curlew reaudit` without a range covers payments, such as 90d, or unlimited
+    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
+    reaudit_window: Option<OptionalDuration<u64>>,
     #[command(flatten)]
     operators: OperatorArguments,
 }
@@ -100,6 +103,7 @@ pub fn describe_schedule(status: &Status) -> serde_json::Value {
     let windows = status.days.windows.unwrap_or_default();
     let settings = status.schedule.list_settings().into_iter().chain([
         Setting::BlockRetention(status.block_retention.0),
+        Setting::ReauditWindow(status.reaudit_window.0),
         Setting::StatementWindow(windows.statement_window_ms),
         Setting::PastDays(windows.past_day_count),
         Setting::FutureDays(windows.future_day_count),
@@ -110,7 +114,11 @@ pub fn describe_schedule(status: &Status) -> serde_json::Value {
 pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> anyhow::Result<()> {
     let (settings, operators) = match command {
         ScheduleCommand::Show(operators) => (Vec::new(), operators),
-        ScheduleCommand::Set(it) => (it.schedule.list_settings(), it.operators),
+        ScheduleCommand::Set(it) => {
+            let mut settings = it.schedule.list_settings();
+            settings.extend(it.reaudit_window.map(|window| Setting::ReauditWindow(window.0)));
+            (settings, it.operators)
+        }
     };
     let status = change_schedule(&mut operators.connect_operators().await?, settings).await?;
     Ok(print_object(format, &describe_schedule(&status))?)
@@ -137,8 +145,13 @@ async fn change_schedule(
 impl ScheduleOptions {
     /// Returns `parameters` with the values that were given.
     pub fn override_parameters(&self, parameters: Parameters) -> anyhow::Result<Parameters> {
-        let current = (parameters.schedule, parameters.day_windows, parameters.block_retention_ms);
-        let (schedule, day_windows, block_retention_ms) =
+        let current = (
+            parameters.schedule,
+            parameters.day_windows,
+            parameters.block_retention_ms,
+            Default::default(),
+        );
+        let (schedule, day_windows, block_retention_ms, _) =
             Setting::apply_all(&self.list_settings(), current).map_err(anyhow::Error::msg)?;
         Ok(Parameters { schedule, day_windows, block_retention_ms, ..parameters })
     }

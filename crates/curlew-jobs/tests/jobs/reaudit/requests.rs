@@ -6,8 +6,8 @@ use std::rc::Rc;
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::Approval;
 use curlew_messages::maintenance::reaudit::Recording;
+use curlew_messages::maintenance::{Approval, Setting};
 use curlew_rules::{BalanceStatement, MemberId};
 
 use super::*;
@@ -34,6 +34,25 @@ fn verdicts_equal_the_plaintext_evaluation() {
         assert!((1..PAYMENT_COUNT as u64).contains(&status.failure_count), "{rule:?}");
     }
     assert!(simulation.get_status().campaigns.is_empty());
+}
+
+#[test]
+fn request_without_a_range_covers_only_the_window() {
+    let mut simulation = start_with_payments(Config::new(3, 8), PAYMENT_COUNT);
+    let setting = Setting::ReauditWindow(Some(20_000));
+    decide_motion(&mut simulation, &Motion::ChangeSchedule(vec![setting])).unwrap();
+    simulation.run_for(25_000);
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    let create_motion = |range| Motion::Reaudit(Request { rule_version, range });
+    assert_motion_changes_nothing(&mut simulation, &create_motion(ALL_POSITIONS));
+    simulation.submit_payments(MemberId(1), 5, 3);
+    simulation.run_for(5000);
+    let end = PAYMENT_COUNT as u64 + 6;
+    for (range, expected) in [(ALL_POSITIONS, end - 5..end), (1..u64::MAX, 1..end)] {
+        decide_motion(&mut simulation, &create_motion(range)).unwrap();
+        assert_eq!(simulation.get_status().reaudits[0].requested, [expected]);
+        assert_motion_changes_nothing(&mut simulation, &create_motion(ALL_POSITIONS));
+    }
 }
 
 #[test]

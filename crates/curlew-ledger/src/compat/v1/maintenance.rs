@@ -94,6 +94,7 @@ fn convert_services<'de, D: Deserializer<'de>>(source: D) -> Result<super::Servi
         reaudits: old.reaudits.into(),
         write_offs: Default::default(),
         block_retention: Default::default(),
+        reaudit_window: Default::default(),
         stuck_checkpoint,
     })
 }

@@ -110,7 +110,7 @@ impl StateView<'_> {
         match &mut motion {
             Motion::SetSchedule(_) => unreachable!("it was converted"),
             Motion::ChangeSchedule(settings) => settings.retain(|&setting| {
-                let current = (context.schedule, services.days.windows, services.block_retention);
+                let current = services.get_settings(context);
                 let subject = Subject::Setting(hash_value(&setting.format_option().0));
                 keep(Item::new(
                     subject,
@@ -279,7 +279,8 @@ impl StateView<'_> {
         named: &Values,
     ) -> Option<(Option<u64>, Option<u64>)> {
         let Self { services, context, .. } = *self;
-        let (rule, range) = (reaudit.rule_version.rule, &reaudit.range);
+        let (rule, range) =
+            (reaudit.rule_version.rule, services.get_reaudit_range(context, reaudit));
         let version =
             context.policy.filter(|_| context.has_current_rule(reaudit.rule_version))?.version;
         let stored = range.start.max(services.resharing.retained_start)

@@ -235,6 +235,8 @@ impl Setting {
             Self::StatementWindow(it) => ("statement_window", format_duration(Some(it))),
             Self::BlockRetention(None) => ("block_retention", "unlimited".into()),
             Self::BlockRetention(it) => ("block_retention", format_duration(it)),
+            Self::ReauditWindow(None) => ("reaudit_window", "unlimited".into()),
+            Self::ReauditWindow(it) => ("reaudit_window", format_duration(it)),
             Self::PastDays(count) => ("date_window_back", format_days(count)),
             Self::FutureDays(count) => ("date_window_ahead", format_days(count)),
         }
