@@ -139,17 +139,19 @@ impl Ranking {
 
     /// Ranks the firms by counting, which needs no branch. The first of equal scores wins.
     fn select_committee(&self, position: Key) -> Committee {
-        let (mut scores, mut ranking) = ([0; MAX_FIRM_COUNT], [0u8; MAX_FIRM_COUNT]);
-        let scores = &mut scores[..self.firms.len()];
-        for (score, firm) in scores.iter_mut().zip(&self.firms) {
-            *score = firm.key.compute_score(position);
-        }
-        for (index, &score) in scores.iter().enumerate() {
-            let mut rank = 0;
-            for (other_index, &other) in scores.iter().enumerate() {
-                rank += usize::from((other > score) | (other == score) & (other_index < index));
+        let (mut scores, mut ranks) = ([0; MAX_FIRM_COUNT], [0u8; MAX_FIRM_COUNT]);
+        for (index, firm) in self.firms.iter().enumerate() {
+            let (score, mut rank) = (firm.key.compute_score(position), 0);
+            for (&other_score, other_rank) in scores[..index].iter().zip(&mut ranks) {
+                let is_behind = u8::from(other_score >= score);
+                rank += is_behind;
+                *other_rank += 1 - is_behind;
             }
-            ranking[rank] = index as u8;
+            (scores[index], ranks[index]) = (score, rank);
+        }
+        let mut ranking = [0u8; MAX_FIRM_COUNT];
+        for (index, &rank) in (0..).zip(&ranks[..self.firms.len()]) {
+            ranking[usize::from(rank)] = index;
         }
         let mut auditors = [AuditorId(0); COMMITTEE_SIZE];
         for (auditor, &index) in auditors.iter_mut().zip(&ranking) {
