@@ -95,3 +95,5 @@ writes at least 1.1 KB: 820 B of rows and 300 B of key trees, more after earlier
 
 Once, on 8 cores, the joining auditor became a suspect in its first job, which makes later jobs
 diagnostic for 10 minutes. My guess is that the drain started before all its connections were up.
+
+[resharing-sums.md](resharing-sums.md) continues this page at 12 keys.
