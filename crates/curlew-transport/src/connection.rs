@@ -1,18 +1,19 @@
 //! Moves frames between a link's queues and an established TLS session.
 //!
-//! The link's task reads, and runs the timers. Any thread may write. A buffer for each connection would
-//! dominate idle memory and miss the cache, so all connections of a thread share its buffers.
+//! The link's task reads, and runs the timers. Any thread may write. rustls is driven directly: a `TlsStream`
+//! reads its socket 4 KiB at a time, and a read buffer per connection would dominate idle memory. All connections of
+//! a thread share one buffer.
 
 mod keep_warm;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep};
@@ -25,6 +26,7 @@ use crate::frame::{Decoder, HEARTBEAT};
 use crate::link::{Fragment, Link};
 use crate::liveness::{Liveness, TickSchedule};
 use crate::moderation::record_read;
+use crate::socket::Socket;
 use crate::tls::Session;
 
 /// The most that a connection reads, and encrypts, before it yields to other tasks.
@@ -37,8 +39,7 @@ thread_local! {
 /// Holds no data between calls.
 #[derive(Default)]
 struct Buffers {
-    received: Vec<u8>,
-    sent: Vec<u8>,
+    ciphertext: Vec<u8>,
     messages: Vec<Bytes>,
     fragments: Vec<Fragment>,
 }
@@ -47,12 +48,8 @@ pub(crate) struct Connection {
     session: Session,
     /// Wakes the link's task.
     waker: Waker,
-    /// The start of a record whose end has yet to arrive.
-    incomplete_record: Vec<u8>,
-    /// The ciphertext that the socket has not taken yet, at most one batch.
-    unsent: Bytes,
     /// The failure of a write outside the link's task.
-    write_error: Option<ConnectionError>,
+    write_error: Option<io::Error>,
     decoder: Decoder,
     long_frame_permits: PollSemaphore,
     /// Held from the middle of a long frame until the caller has taken its message.
@@ -78,17 +75,17 @@ impl<P> Drop for ConnectionGuard<'_, P> {
 /// Exchanges frames until the connection fails.
 pub(crate) async fn run_connection<P: PeerId>(
     link: &Arc<Link<P>>,
-    session: Box<Session>,
+    mut session: Box<Session>,
     ticks: TickSchedule,
 ) -> Result<Infallible, ConnectionError> {
     let waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let _guard = ConnectionGuard(link);
-    *link.connection.lock() = Some(Box::new(Connection {
+    // `write_frames` bounds the ciphertext that rustls holds.
+    session.tls.set_buffer_limit(None);
+    let mut connection = Box::new(Connection {
         keep_warm: session.socket.is_slow_after_idle().then(KeepWarm::default),
         session: *session,
         waker,
-        incomplete_record: Vec::new(),
-        unsent: Bytes::new(),
         write_error: None,
         decoder: Decoder::new(link.peer.max_frame_bytes),
         long_frame_permits: PollSemaphore::new(link.long_frame_permits.clone()),
@@ -97,16 +94,17 @@ pub(crate) async fn run_connection<P: PeerId>(
         ticks,
         is_timer_armed: false,
         has_sent_whole_queue: true,
-    }));
+    });
+    // The handshake's last read may have included frames.
+    BUFFERS.with_borrow_mut(|it| connection.receive_ciphertext(link, &[], &mut it.messages))?;
+    *link.connection.lock() = Some(connection);
     let mut timer = pin!(tokio::time::sleep_until(ticks.get_next_tick()));
     let mut warm_timer = pin!(tokio::time::sleep_until(Instant::now()));
     std::future::poll_fn(|context| {
         let mut connection = link.connection.lock();
         let connection = connection.as_mut().expect("only the guard removes the connection");
-        BUFFERS.with_borrow_mut(|buffers| {
-            connection.advance(link, context, timer.as_mut(), buffers)?;
-            connection.keep_window_open(context, warm_timer.as_mut(), &mut buffers.sent)
-        })?;
+        BUFFERS.with_borrow_mut(|it| connection.advance(link, context, timer.as_mut(), it))?;
+        connection.keep_window_open(context, warm_timer.as_mut())?;
         Poll::Pending
     })
     .await
@@ -120,7 +118,8 @@ pub(crate) fn write_queue<P: PeerId>(link: &Link<P>, max_batch_count: usize) {
         let Some(connection) = &mut *link.connection.lock() else { return };
         let (waker, was_warm) = (connection.waker.clone(), connection.is_warm());
         let context = &mut Context::from_waker(&waker);
-        let result = BUFFERS.with_borrow_mut(|it| connection.write_frames(link, context, it));
+        let result =
+            BUFFERS.with_borrow_mut(|it| connection.write_frames(link, context, &mut it.fragments));
         let has_more = result.map_err(|it| connection.write_error = Some(it)) == Ok(true);
         let needs_timer = !connection.is_timer_armed || connection.is_warm() != was_warm;
         if connection.write_error.is_some() || needs_timer || has_more && remaining_count == 0 {
@@ -150,10 +149,10 @@ impl Connection {
         if self.is_timer_armed && timer.is_elapsed() {
             self.is_timer_armed = false;
             if self.liveness.handle_tick(is_reading)? {
-                self.send_heartbeat(context, &mut buffers.sent)?;
+                self.queue_heartbeat()?;
             }
         }
-        if self.write_frames(link, context, buffers)? {
+        if self.write_frames(link, context, &mut buffers.fragments)? {
             context.waker().wake_by_ref();
         }
         if !self.is_timer_armed && (self.liveness.needs_tick() || !is_reading) {
@@ -167,14 +166,10 @@ impl Connection {
         Ok(())
     }
 
-    fn send_heartbeat(
-        &mut self,
-        context: &mut Context<'_>,
-        buffer: &mut Vec<u8>,
-    ) -> Result<(), ConnectionError> {
+    fn queue_heartbeat(&mut self) -> io::Result<()> {
         // A heartbeat between two fragments of a frame would become part of its body.
-        if self.has_sent_whole_queue && self.unsent.is_empty() {
-            self.send_plaintext([&HEARTBEAT[..]], context, buffer)?;
+        if self.has_sent_whole_queue && !self.session.tls.wants_write() {
+            self.session.tls.writer().write_all(&HEARTBEAT)?;
         }
         Ok(())
     }
@@ -187,8 +182,7 @@ impl Connection {
         &mut self,
         context: &mut Context<'_>,
         mut timer: Pin<&mut Sleep>,
-        buffer: &mut Vec<u8>,
-    ) -> Result<(), ConnectionError> {
+    ) -> io::Result<()> {
         while let Some(keep_warm) = &mut self.keep_warm
             && let Some(due_time) = keep_warm.due_time
             && timer.as_mut().poll(context).is_ready()
@@ -197,7 +191,9 @@ impl Connection {
                 timer.as_mut().reset(due_time);
             } else {
                 keep_warm.record_write(Instant::now(), 0);
-                self.send_heartbeat(context, buffer)?;
+                self.queue_heartbeat()?;
+                // A full socket wakes the task when it has space.
+                let _ = self.flush_ciphertext(context)?;
             }
         }
         Ok(())
@@ -221,28 +217,23 @@ impl Connection {
         &mut self,
         link: &Arc<Link<P>>,
         context: &mut Context<'_>,
-        Buffers { received, messages, .. }: &mut Buffers,
+        Buffers { ciphertext, messages, .. }: &mut Buffers,
     ) -> Result<bool, ConnectionError> {
         if !link.check_receive_window() || !self.update_permit(context) {
             return Ok(false);
         }
-        received.resize(BATCH_BYTES, 0);
+        ciphertext.resize(BATCH_BYTES, 0);
         let mut read_bytes = 0;
         while read_bytes < BATCH_BYTES {
             // After a short read, tokio returns `Pending` without another system call.
-            let start = self.incomplete_record.len();
-            let mut buffer = ReadBuf::new(&mut received[start..]);
+            let mut buffer = ReadBuf::new(ciphertext);
             if Pin::new(&mut self.session.socket).poll_read(context, &mut buffer)?.is_pending() {
                 return Ok(true);
             }
             let length @ 1.. = buffer.filled().len() else { return Err(ConnectionError::Closed) };
             record_read();
             read_bytes += length;
-            received[..start].copy_from_slice(&self.incomplete_record);
-            let result = self.decode_ciphertext(&mut received[..start + length], messages);
-            // Messages that precede an error are valid, and must not stay in the shared buffer.
-            link.deliver_messages(messages);
-            result?;
+            self.receive_ciphertext(link, buffer.filled(), messages)?;
             // The next poll releases the permit, and an idle socket would not cause one.
             if self.long_frame_permit.is_some() && !self.decoder.has_long_frame() {
                 break;
@@ -252,17 +243,43 @@ impl Connection {
         Ok(true)
     }
 
-    fn decode_ciphertext(
+    fn receive_ciphertext<P: PeerId>(
         &mut self,
-        ciphertext: &mut [u8],
+        link: &Arc<Link<P>>,
+        ciphertext: &[u8],
         messages: &mut Vec<Bytes>,
     ) -> Result<(), ConnectionError> {
-        let rest = self.session.records.decrypt(ciphertext, |plaintext| {
-            self.liveness.handle_received(self.decoder.decode(plaintext, messages)?);
-            Ok(())
-        })?;
-        self.incomplete_record = rest.to_vec();
-        Ok(())
+        let result = self.decode_ciphertext(ciphertext, messages);
+        // Messages that precede an error are valid, and must not stay in the shared buffer.
+        link.deliver_messages(messages);
+        result
+    }
+
+    fn decode_ciphertext(
+        &mut self,
+        mut ciphertext: &[u8],
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), ConnectionError> {
+        let tls = &mut self.session.tls;
+        loop {
+            let state = tls.process_new_packets()?;
+            let mut plaintext_bytes = state.plaintext_bytes_to_read();
+            while plaintext_bytes > 0 {
+                let mut reader = tls.reader();
+                let plaintext = reader.fill_buf()?;
+                let length = plaintext.len();
+                self.liveness.handle_received(self.decoder.decode(plaintext, messages)?);
+                reader.consume(length);
+                plaintext_bytes -= length;
+            }
+            if state.peer_has_closed() {
+                return Err(ConnectionError::Closed);
+            }
+            if ciphertext.is_empty() {
+                return Ok(());
+            }
+            tls.read_tls(&mut ciphertext)?;
+        }
     }
 
     /// Encrypts one batch of queued frames, once the previous batch has left, and writes it with
@@ -271,68 +288,64 @@ impl Connection {
         &mut self,
         link: &Link<P>,
         context: &mut Context<'_>,
-        Buffers { sent, fragments, .. }: &mut Buffers,
-    ) -> Result<bool, ConnectionError> {
-        if !self.unsent.is_empty() {
-            let length = write_ciphertext(&mut self.session, context, &self.unsent)?;
-            self.unsent.advance(length);
-            if !self.unsent.is_empty() {
-                return Ok(false);
-            }
-            self.unsent = Bytes::new();
-        }
-        // The stream has a gap after a failed write.
-        if self.write_error.is_some() {
+        fragments: &mut Vec<Fragment>,
+    ) -> io::Result<bool> {
+        if self.flush_ciphertext(context)?.is_pending() {
             return Ok(false);
         }
         self.has_sent_whole_queue = link.take_fragments(BATCH_BYTES, fragments);
         if fragments.is_empty() {
             return Ok(false);
         }
-        let parts = fragments.iter().flat_map(|Fragment { header, body }| {
-            [header.as_ref().map_or(&[][..], |header| header), body]
-        });
-        let result = self.send_plaintext(parts, context, sent);
+        let mut slices = Vec::with_capacity(2 * fragments.len());
+        for Fragment { header, body } in &*fragments {
+            slices.extend(header.iter().map(|header| IoSlice::new(header)));
+            slices.push(IoSlice::new(body));
+        }
+        // Without a buffer limit, rustls takes all slices.
+        let result = self.session.tls.writer().write_vectored(&slices);
         fragments.clear();
-        result?;
+        let byte_count = result?;
         if let Some(keep_warm) = &mut self.keep_warm {
-            keep_warm.record_write(Instant::now(), sent.len());
+            keep_warm.record_write(Instant::now(), byte_count);
         }
         self.liveness.handle_sent();
-        Ok(self.unsent.is_empty() && !self.has_sent_whole_queue)
+        Ok(self.flush_ciphertext(context)?.is_ready() && !self.has_sent_whole_queue)
     }
 
-    /// Encrypts `parts` into `buffer`, writes that, and keeps what the socket does not take.
-    fn send_plaintext<'a>(
-        &mut self,
-        parts: impl IntoIterator<Item = &'a [u8]>,
-        context: &mut Context<'_>,
-        buffer: &mut Vec<u8>,
-    ) -> Result<(), ConnectionError> {
-        assert!(self.unsent.is_empty());
-        buffer.clear();
-        self.session.records.encrypt(parts, buffer)?;
-        let length = write_ciphertext(&mut self.session, context, buffer)?;
-        if length < buffer.len() {
-            self.unsent = Bytes::copy_from_slice(&buffer[length..]);
+    fn flush_ciphertext(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Session { socket, tls, .. } = &mut self.session;
+        while tls.wants_write() {
+            match tls.write_tls(&mut NonblockingWriter { socket, context }) {
+                Ok(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+                Err(error) => return Poll::Ready(Err(error)),
+            }
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }
 
-/// Returns how much of `ciphertext` the socket took. If that is not all, it wakes the task when it has space.
-fn write_ciphertext(
-    session: &mut Session,
-    context: &mut Context<'_>,
-    ciphertext: &[u8],
-) -> io::Result<usize> {
-    let mut offset = 0;
-    while offset < ciphertext.len() {
-        match Pin::new(&mut session.socket).poll_write(context, &ciphertext[offset..])? {
-            Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Poll::Ready(length) => offset += length,
-            Poll::Pending => break,
+/// Presents the socket to rustls, with `WouldBlock` for `Pending`.
+struct NonblockingWriter<'a, 'b> {
+    socket: &'a mut Socket,
+    context: &'a mut Context<'b>,
+}
+
+impl Write for NonblockingWriter<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match Pin::new(&mut *self.socket).poll_write_vectored(self.context, slices) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
         }
     }
-    Ok(offset)
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

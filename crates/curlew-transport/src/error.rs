@@ -60,8 +60,6 @@ pub(crate) enum ConnectionError {
     InstanceMismatch { expected: u8, actual: u8 },
     #[error("peer closed the connection in the handshake; its peer list may lack this node's key")]
     NotAdmitted,
-    #[error("peer's greeting has {actual} bytes, expected {expected}")]
-    GreetingLength { expected: usize, actual: usize },
     #[error("frame has {length} bytes, max_frame_bytes is {limit}")]
     FrameTooLarge { length: usize, limit: usize },
     #[error("oldest of {limit} concurrent handshakes")]

@@ -29,7 +29,6 @@ mod link;
 mod listener;
 mod liveness;
 mod moderation;
-mod records;
 mod socket;
 mod supervisor;
 mod telemetry;

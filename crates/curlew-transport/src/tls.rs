@@ -3,8 +3,6 @@
 //! TLS proves that the peer holds the key it presents. The key is compared with the peer list
 //! afterwards, before any message is sent or read.
 
-pub(crate) mod stream;
-
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,23 +10,21 @@ use std::time::Duration;
 
 use curlew_crypto::{Digest, Keystore, PublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{
-    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection,
-};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, CommonState, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::stream::{Side, complete_handshake, receive_record, send_record};
 use crate::error::{ConnectionError, run_with_timeout};
-use crate::records::RecordLayer;
 use crate::socket::Socket;
 
 /// The protocol versions that this release can speak. Two peers connect if they have one in common.
@@ -44,16 +40,14 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 42, 0x30, 5, 0x06, 3, 0x2b, 0x65, 0x70,
 /// A connection on which both sides have admitted each other.
 pub(crate) struct Session {
     pub(crate) socket: Socket,
-    pub(crate) records: RecordLayer,
-    /// The ALPN protocol that the listener selected.
-    protocol: Vec<u8>,
+    pub(crate) tls: rustls::Connection,
     /// The latest protocol version that the peer states it can speak.
     pub(crate) peer_version: u8,
 }
 
 pub(crate) struct Handshaker {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
     instance: u8,
     versions: RangeInclusive<u8>,
 }
@@ -92,7 +86,6 @@ pub(crate) fn create_configs(
             identity.clone(),
         )));
     client.alpn_protocols = protocols.clone();
-    client.enable_secret_extraction = true;
     client.enable_sni = false;
     client.resumption = Resumption::disabled();
 
@@ -101,7 +94,6 @@ pub(crate) fn create_configs(
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
     server.alpn_protocols = protocols;
-    server.enable_secret_extraction = true;
     server.send_tls13_tickets = 0;
     server.session_storage = Arc::new(NoServerSessionStorage {});
 
@@ -122,7 +114,7 @@ impl Handshaker {
         let mut protocols = list_protocols("curlew", versions.clone(), network_id);
         protocols.push(VERSION_EXCHANGE_PROTOCOL.into());
         let (client, server) = create_configs(keystore, protocols)?;
-        Ok(Self { client, server, instance, versions })
+        Ok(Self { connector: client.into(), acceptor: server.into(), instance, versions })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -133,20 +125,19 @@ impl Handshaker {
         expected_instance: u8,
     ) -> Result<Session, ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            let tls = UnbufferedClientConnection::new(self.client.clone(), get_server_name())?;
-            let (actual, mut session) = start_session(tls, socket).await?;
-            if actual != expected {
-                return Err(ConnectionError::KeyMismatch { expected, actual });
+            let name = get_server_name();
+            let mut stream = self.connector.connect(name, socket).await.map_err(convert_error)?;
+            check_peer_key(stream.get_ref().1, expected)?;
+            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
+                return Err(self.exchange_versions(stream).await?);
             }
-            self.check_protocol(&mut session).await?;
-            let Session { socket, records, peer_version, .. } = &mut session;
-            let greeting = [self.instance, expected_instance, *self.versions.end()];
-            send_record(records, socket, &greeting).await?;
+            stream.write_all(&[self.instance, expected_instance, *self.versions.end()]).await?;
+            stream.flush().await?;
             // A TLS 1.3 client finishes before the server has seen its key, so the listener
             // confirms admission with its latest version.
-            [*peer_version] =
-                receive_record(records, socket).await.or(Err(ConnectionError::NotAdmitted))?;
-            Ok(session)
+            let peer_version = stream.read_u8().await.map_err(|_| ConnectionError::NotAdmitted)?;
+            let (socket, tls) = stream.into_inner();
+            Ok(Session { socket, tls: tls.into(), peer_version })
         })
         .await
     }
@@ -158,30 +149,35 @@ impl Handshaker {
         find_peer: impl FnOnce(PublicKey, u8) -> Option<T>,
     ) -> Result<(T, Session), ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            let tls = UnbufferedServerConnection::new(self.server.clone())?;
-            let (key, mut session) = start_session(tls, socket).await?;
-            self.check_protocol(&mut session).await?;
-            let Session { socket, records, .. } = &mut session;
-            let [dialer_instance, actual, peer_version] = receive_record(records, socket).await?;
+            let mut stream = self.acceptor.accept(socket).await.map_err(convert_error)?;
+            let key = get_peer_key(stream.get_ref().1)?;
+            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
+                return Err(self.exchange_versions(stream).await?);
+            }
+            let mut greeting = [0; 3];
+            stream.read_exact(&mut greeting).await?;
+            let [dialer_instance, actual, peer_version] = greeting;
             if actual != self.instance {
                 return Err(ConnectionError::InstanceMismatch { expected: self.instance, actual });
             }
             let peer = find_peer(key, dialer_instance).ok_or(ConnectionError::UnknownKey(key))?;
-            send_record(records, socket, &[*self.versions.end()]).await?;
-            Ok((peer, Session { peer_version, ..session }))
+            stream.write_u8(*self.versions.end()).await?;
+            stream.flush().await?;
+            let (socket, tls) = stream.into_inner();
+            Ok((peer, Session { socket, tls: tls.into(), peer_version }))
         })
         .await
     }
 
-    /// Fails with the reason, if the peer shares no protocol but the exchange of versions.
-    async fn check_protocol(&self, session: &mut Session) -> Result<(), ConnectionError> {
-        let Session { socket, records, protocol, .. } = session;
-        if protocol != VERSION_EXCHANGE_PROTOCOL {
-            return Ok(());
-        }
+    /// Returns the reason that the peer shares no other protocol.
+    async fn exchange_versions(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> std::io::Result<ConnectionError> {
         let expected = u32::from(*self.versions.end());
-        send_record(records, socket, &expected.to_be_bytes()).await?;
-        Err(match u32::from_be_bytes(receive_record(records, socket).await?) {
+        stream.write_u32(expected).await?;
+        stream.flush().await?;
+        Ok(match stream.read_u32().await? {
             actual if u8::try_from(actual).is_ok_and(|it| self.versions.contains(&it)) => {
                 ConnectionError::NetworkMismatch
             }
@@ -190,20 +186,15 @@ impl Handshaker {
     }
 }
 
-/// Runs the TLS handshake, and returns the key that the peer has proved.
-async fn start_session(
-    mut tls: impl Side,
-    mut socket: Socket,
-) -> Result<(PublicKey, Session), ConnectionError> {
-    complete_handshake(&mut tls, &mut socket).await.map_err(|error| match error {
-        ConnectionError::Tls(
+fn convert_error(error: std::io::Error) -> ConnectionError {
+    match error.downcast::<Error>() {
+        Ok(
             Error::NoApplicationProtocol
             | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
         ) => ConnectionError::UnreportedVersion,
-        error => error,
-    })?;
-    let (key, protocol) = (get_peer_key(&tls)?, tls.alpn_protocol().unwrap_or_default().to_vec());
-    Ok((key, Session { socket, records: tls.into_record_layer()?, protocol, peer_version: 0 }))
+        Ok(error) => error.into(),
+        Err(error) => error.into(),
+    }
 }
 
 pub(crate) fn check_peer_key(
@@ -358,7 +349,7 @@ mod tests {
             );
             let protocol = &list_protocols("curlew", expected..=expected, Digest([0; 32]))[0];
             for (session, range) in [accepted.unwrap().1, dialed.unwrap()].iter().zip(ranges) {
-                assert_eq!(session.protocol, *protocol);
+                assert_eq!(session.tls.alpn_protocol(), Some(&protocol[..]));
                 assert_eq!(session.peer_version, *range.end());
             }
         }
