@@ -39,6 +39,8 @@ pub(crate) struct LeaderMonitor {
     clients: BTreeSet<u32>,
     /// When there were enough of them for the leader to have an entry too, whatever some clients hide from it.
     pub(crate) busy_since: Option<Instant>,
+    /// Whether there were enough before the latest proposal.
+    pub(crate) was_busy: bool,
     failed_view_count: u32,
     /// The view in which this node last noticed its own pause, and when.
     resumption: Option<(u64, Instant)>,
@@ -61,7 +63,8 @@ impl LeaderMonitor {
 
     /// Records a proposal of the node at `index`, with its `lateness` if the node owed it.
     pub(crate) fn record_proposal(&mut self, index: usize, lateness: Option<Duration>) {
-        (self.clients, self.busy_since) = Default::default();
+        self.was_busy = self.busy_since.take().is_some();
+        self.clients.clear();
         if let Some(lateness) = lateness {
             self.record_lateness(index, lateness);
         }

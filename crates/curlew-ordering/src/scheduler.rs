@@ -23,6 +23,8 @@ use crate::{
 /// Forwarding must not wait for that time, because a distant leader would receive every entry too late.
 const MIN_FORWARD_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_FORWARD_INTERVAL: Duration = Duration::from_millis(50);
+/// The largest entry that is sent to two leaders. It covers the seals and reports that a retry waits for.
+const MAX_EARLY_FORWARD_BYTES: usize = 4096;
 /// How long a proposal may be overdue before this node repeats its demand for one.
 const DEMAND_DELAY: Duration = Duration::from_millis(25);
 /// How much more time a proposer may claim than a voter has seen pass.
@@ -239,6 +241,17 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         self.distances.get_bounded_delay(self.leaders().get_leader_index(view))
     }
 
+    /// Copies the small ones of the `entries` for `view` to the following leader. If `view` fails, a forward
+    /// would reach that leader after its proposal. On an idle ledger, the copy would demand a further block.
+    fn create_early_forward(&self, view: u64, entries: &[Bytes]) -> Option<(Recipient, Forward)> {
+        let view = (view + 1..).find(|&later| !self.is_skipped(later))?;
+        let small = entries.iter().filter(|entry| entry.len() <= MAX_EARLY_FORWARD_BYTES);
+        let (epoch, entries) = (self.leaders().epoch, Vec::from_iter(small.cloned()));
+        let leader = Recipient::Node(self.leaders().get_leader_index(view));
+        (self.monitor.was_busy && !self.is_leader(view) && !entries.is_empty())
+            .then_some((leader, Forward { epoch, view, entries }))
+    }
+
     /// Forwards entries to the next leader, demands an overdue block, and sets the rate of Simplex's
     /// clock. Call it after each input, and at [`Actions::wake_time`].
     pub fn poll_actions(&mut self, now: Instant) -> Actions {
@@ -263,6 +276,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
                 let interval = due_time.saturating_duration_since(now) / 3;
                 self.next_forward_at =
                     now + interval.clamp(MIN_FORWARD_INTERVAL, MAX_FORWARD_INTERVAL);
+                actions.forwards.extend(self.create_early_forward(view, &entries));
                 actions.forwards.push((leader, Forward { epoch, view, entries }));
             }
         }

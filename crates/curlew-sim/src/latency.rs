@@ -60,21 +60,23 @@ fn find_percentile(sorted: &[u64], percentile: usize) -> Option<u64> {
 impl Simulation {
     /// Applies `load` once the gateways are ready, and waits for the verdicts.
     pub fn measure_latency(&mut self, load: Load) -> LatencyReport {
-        self.measure_latency_with_faults(load, |_| {})
+        self.measure_latency_with_faults(load, 0, |_| {})
     }
 
-    /// Like [`Self::measure_latency`], and calls `begin_faults` at the start of the warm-up.
+    /// Like [`Self::measure_latency`], and calls `begin_faults` after `fault_delay_ms` of the warm-up.
     pub fn measure_latency_with_faults(
         &mut self,
         load: Load,
+        fault_delay_ms: u64,
         begin_faults: impl FnOnce(&mut Self),
     ) -> LatencyReport {
         self.run_until(TIMEOUT_MS, |it| it.list_members().all(|id| it.is_gateway_ready(id)));
         self.run_for(STARTUP_MS);
         self.client.skips_reads = true;
+        let (load_start_ms, fault_delay_ms) = (self.now_ms(), fault_delay_ms.min(load.warm_up_ms));
+        let mut warm_up = self.apply_load(load.rate, fault_delay_ms);
         begin_faults(self);
-        let load_start_ms = self.now_ms();
-        let warm_up = self.apply_load(load.rate, load.warm_up_ms);
+        warm_up.extend(self.apply_load(load.rate, load.warm_up_ms - fault_delay_ms));
         let (start_ms, start_height) = (self.now_ms(), self.blocks().len());
         let (start_counts, start_skips) = (self.count_shares(), self.count_nullified_views());
         let submissions = self.apply_load(load.rate, load.duration_ms);

@@ -7,6 +7,8 @@ use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_sim::{Config, DiskState, Fault, LinkConditions, Load, PausePattern, Simulation};
 
+const FAULT_DELAY_MS: u64 = 2000;
+
 /// The defaults are the network of docs/performance.md.
 #[derive(Args)]
 pub struct LatencyArguments {
@@ -56,7 +58,7 @@ pub struct LatencyArguments {
     faults: FaultArguments,
 }
 
-/// The faults begin with the warm-up. Firms are numbered from 0.
+/// The faults begin after 2 s, or at the end of a shorter warm-up. Firms are numbered from 0.
 #[derive(Args)]
 struct FaultArguments {
     /// Pause each firm at random, for this percentage of the time.
@@ -162,7 +164,7 @@ pub fn print_latency(arguments: &LatencyArguments) -> bool {
     if arguments.uneven_distances {
         spread_distances(&mut simulation, conditions);
     }
-    let report = simulation.measure_latency_with_faults(load, |simulation| {
+    let report = simulation.measure_latency_with_faults(load, FAULT_DELAY_MS, |simulation| {
         arguments.faults.begin_faults(simulation, warm_up_ms + duration_ms + 1000)
     });
     let [p50_ms, p99_ms] = [50, 99].map(|it| report.get_percentile_ms(it).unwrap_or_default());

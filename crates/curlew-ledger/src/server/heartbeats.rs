@@ -21,6 +21,8 @@ use crate::audience::Audience;
 const SILENCE_MS: u64 = 3000;
 /// The consecutive heartbeats that a firm must miss for its other auditors to count as unreachable.
 const MIN_MISSED_HEARTBEAT_COUNT: usize = 3;
+/// Divides the tolerance for those heartbeats, if the firm was sending entries until it fell silent.
+const INTERRUPTION_DIVISOR: u64 = 5;
 /// The least time between two checks of all auditors.
 const CHECK_INTERVAL_MS: u64 = 20;
 /// Bounds the recent blocks of a node that is catching up.
@@ -34,6 +36,8 @@ struct AuditorProgress {
     /// The same for the heartbeats whose height was timely or had risen.
     progress_ms: u64,
     height: u64,
+    /// When its latest entry arrived.
+    entry_ms: Option<u64>,
     /// The condition at the latest heartbeat or disconnection. Before the first heartbeat,
     /// the recorded one applies.
     observed: Option<Option<Condition>>,
@@ -41,7 +45,13 @@ struct AuditorProgress {
 
 impl AuditorProgress {
     fn new(now_ms: u64) -> Self {
-        Self { heartbeat_ms: now_ms, progress_ms: now_ms, height: 0, observed: None }
+        Self {
+            heartbeat_ms: now_ms,
+            progress_ms: now_ms,
+            height: 0,
+            entry_ms: None,
+            observed: None,
+        }
     }
 
     fn is_silent(&self, now_ms: u64, timeout_ms: u64) -> bool {
@@ -94,6 +104,10 @@ impl HeartbeatMonitor {
         }
         (progress.heartbeat_ms, progress.height) = (now_ms, height);
         progress.observed = Some((height < due_height).then_some(Condition::Lagging));
+    }
+
+    pub(super) fn handle_entry(&mut self, now_ms: u64, auditor: AuditorId) {
+        self.get_progress(now_ms, auditor).entry_ms = Some(now_ms);
     }
 
     pub(super) fn handle_disconnection(&mut self, now_ms: u64, auditor: AuditorId) {
@@ -171,9 +185,18 @@ impl HeartbeatMonitor {
         network.auditors().for_each(|id| firms.entry(network.get_firm(id)).or_default().push(id));
         let has_failed = |auditors: &Vec<AuditorId>| {
             let states = auditors.iter().map(|auditor| &self.auditors[usize::from(auditor.0)]);
-            let times_ms = states.filter(|it| it.observed.is_some()).map(|it| it.heartbeat_ms);
-            let missed_ms =
-                times_ms.clone().max().unwrap_or(0)..now_ms.saturating_sub(tolerance_ms);
+            let times_ms =
+                states.clone().filter(|it| it.observed.is_some()).map(|it| it.heartbeat_ms);
+            let heartbeat_ms = times_ms.clone().max().unwrap_or(0);
+            // A firm under load sends entries in every block, so its silence counts from the last of them.
+            let entry_ms = states.filter_map(|it| it.entry_ms).max();
+            let is_interrupted = entry_ms.is_some_and(|entry_ms| {
+                heartbeat_ms < entry_ms + interval_ms
+                    && now_ms >= entry_ms.max(heartbeat_ms) + tolerance_ms
+            });
+            let tolerance_ms =
+                if is_interrupted { tolerance_ms / INTERRUPTION_DIVISOR } else { tolerance_ms };
+            let missed_ms = heartbeat_ms..now_ms.saturating_sub(tolerance_ms);
             let missed = times_ms.filter(|time_ms| missed_ms.contains(&(time_ms + interval_ms)));
             missed.count() >= MIN_MISSED_HEARTBEAT_COUNT
         };

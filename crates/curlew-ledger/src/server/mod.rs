@@ -241,6 +241,9 @@ impl<H: Host> Server<H> {
         }
         let entry = codec::decode::<Entry>(bytes).ok().filter(|entry| is_author(peer, entry));
         let Some(entry) = entry else { return };
+        if let NodeId::Auditor(auditor) = peer {
+            self.heartbeats.handle_entry(now_ms, auditor);
+        }
         // A slice of the frame would keep the transport's whole read buffer in memory.
         let bytes = Bytes::copy_from_slice(bytes);
         let is_admitted = self.host.submit_entry(bytes.clone(), describe_source(peer, &entry));

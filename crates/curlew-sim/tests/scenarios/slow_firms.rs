@@ -206,3 +206,16 @@ fn paused_leader_delays_the_next_block_by_less_than_the_leader_timeout() {
     assert!(simulation.blocks().len() - height >= 4);
     assert_eq!(simulation.count_nullified_views(), 1);
 }
+
+#[test]
+fn p99_stays_under_a_second_when_three_firms_stop_together() {
+    let mut simulation = start_simulation(create_config(3));
+    let load = Load { rate: 200.0, warm_up_ms: 2200, duration_ms: 1000 };
+    let report = simulation.measure_latency_with_faults(load, 2000, |simulation| {
+        for node in [1, 5, 8].map(|firm| simulation.list_firm_nodes(FirmId(firm))).concat() {
+            simulation.begin_fault(Fault::Pause(node));
+        }
+    });
+    assert_eq!(report.missing_count, 0);
+    assert!(report.timeline_p99_ms.iter().all(|&it| it < 1000), "{:?}", report.timeline_p99_ms);
+}
