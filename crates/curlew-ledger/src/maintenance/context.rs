@@ -148,6 +148,7 @@ impl Context<'_> {
 
 #[cfg(test)]
 mod tests {
+    use curlew_messages::Genesis;
     use curlew_messages::roster::RosterChange;
 
     use super::*;
@@ -170,5 +171,24 @@ mod tests {
             context.announce_step(short.clone());
         });
         assert_eq!(events, [short]);
+    }
+
+    #[test]
+    fn full_result_stops_jobs_from_version_3_on() {
+        let text = include_str!("../../../../fixtures/0.3.0/genesis.json");
+        for (version, expected) in [(2, false), (3, true)] {
+            let genesis = Genesis { version, ..serde_json::from_str(text).unwrap() };
+            let network = Network::new(genesis).unwrap();
+            let mut state = Ledger::new(network.clone().into()).state;
+            let main_path = MainPath {
+                result_bytes: MAX_BYTES_AFTER_STEP,
+                ..state.describe_main_path(&network)
+            };
+            state.maintenance.run_step(&main_path, |_, context| {
+                context.announce_step(MaintenanceEvent::JobEnded(JobId(1)));
+                let actual = [context.is_result_full(), context.events.is_empty()];
+                assert_eq!(actual, [expected; 2], "version {version}");
+            });
+        }
     }
 }

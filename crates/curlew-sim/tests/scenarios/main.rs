@@ -13,6 +13,7 @@ mod congestion;
 mod deal_groups;
 mod distance;
 mod draw;
+mod earlier_rules;
 mod early_substitutes;
 mod encrypted_answers;
 mod feeds;

@@ -150,4 +150,22 @@ mod tests {
         assert_eq!(settle(window, 600, 2000, 16), 2);
         assert_eq!(settle(&mut Window::default(), 600, 20, 4), 4);
     }
+
+    #[test]
+    fn smallest_firm_bounds_a_job_from_version_3_on() {
+        let text = include_str!("../../../../../fixtures/0.3.0/genesis.json");
+        let mut genesis: curlew_messages::Genesis = serde_json::from_str(text).unwrap();
+        for index in 0..1000 {
+            let mut auditor = genesis.auditors[0].clone();
+            auditor.name = format!("auditor-{index}");
+            auditor.public_key = serde_json::from_str(&format!("\"{index:064x}\"")).unwrap();
+            genesis.auditors.push(auditor);
+        }
+        for (version, expected) in [(2, false), (3, true)] {
+            genesis.version = version;
+            let row_count =
+                Window::default().get_row_count(&Network::new(genesis.clone()).unwrap(), false);
+            assert_eq!(row_count <= MAX_RECEIVED_ROW_COUNT, expected, "{row_count} rows");
+        }
+    }
 }

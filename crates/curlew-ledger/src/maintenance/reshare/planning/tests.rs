@@ -114,3 +114,12 @@ fn job_is_not_split_if_every_firm_has_many_receivers() {
     let (network, claimed) = (create_network(12), RANGE.collect());
     assert_eq!(plan_job(&network, network.auditors(), &claimed).positions, claimed);
 }
+
+#[test]
+fn job_of_few_receivers_is_split_from_version_3_on() {
+    let (network, claimed) = (create_network(1), RANGE.collect());
+    for (network, expected) in [(network.to_genesis_version(), false), (network, true)] {
+        let is_split = plan_job(&network, network.auditors(), &claimed).positions != claimed;
+        assert_eq!(is_split, expected, "version {}", network.protocol_version());
+    }
+}
