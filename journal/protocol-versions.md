@@ -33,6 +33,11 @@ candidates. A mutant inverts one call of the version check under one version; th
 Of the ledger's 76 reached checks, 61 fail when they are forced to `true` under version 2. The survivors are mostly limits that only
 results or jobs of megabytes reach; none was shown to be equivalent. These counts were taken on 05534e60's code.
 
+A second search, on the code of release 0.4.0, inverted each of its 107 reads of a flag under version 2 and under version 3. The recordings and the simulations of earlier versions
+then missed both inversions of 22 reads. `earlier_rules.rs` and three unit tests now assert both sides of 11 of those. Left are three in the indexer, whose own tests were not run, and one each in
+`checkpoint/inputs.rs`, `reaudit/mod.rs`, `reshare/deferral.rs`, `reshare/planning.rs`, `write_off/census.rs`, `write_off/mod.rs`, `may_repeat_unrecorded_loss` and `wall_clock.rs`. None was
+shown to be equivalent. Inversions under version 4 were not searched.
+
 ## What failed
 
 - The first fixture killed the gateways too. A copy of an advice log that was not closed is refused by design, so no advice could be tested.
