@@ -140,7 +140,7 @@ impl Simulation {
             (Message::CounterReceipts(it), _, 0) => {
                 it.receipts.iter_mut().for_each(|it| it.height = Some(0))
             }
-            (Message::CounterReceipts(it), _, 1) => {
+            (Message::CounterReceipts(it), _, 20..) if it.receipts.len() == 1 => {
                 it.receipts = it.receipts.iter().take(1).cycle().take(12).copied().collect()
             }
             // They are of another round, or of another process.
