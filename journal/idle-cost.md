@@ -1,7 +1,7 @@
 # The cost of an idle network
 
 An idle default cluster took 1.2 to 1.4 cores, mostly for the [advice counters](bugs/0.3.0/reverted-advice-log.md): 9,600 messages a
-second. The goal of 0.3 cores is not reached.
+second. [A collector](#the-collector) later removed most of those. The goal of 0.3 cores is not reached.
 
 ## Options
 
@@ -38,3 +38,34 @@ advices one after the other gets 4 a second instead of 10; concurrent ones share
 
 By a line through the last two rows, the counters still take 0.5 cores at 100 ms, and 0.6 remain without them. The auditors' main threads take
 0.11, for their heartbeats and ticks. The read barriers are 1,920 messages a second. I did not profile the remainder.
+
+## The collector
+
+Each gateway must send a counter every 100 ms, or receipts get slower. What can go is the factor 12: one auditor merges the counters of a tick, so a tick takes 2 × (40 + 12) messages, not 960. The replies carry the
+ledger nodes' heights, which replaces the 1,920 messages a second of the periodic read barrier. With the direct round of every 10 s, that is about 1,200 a second (computed).
+
+| option | result |
+| --- | --- |
+| counters in blocks | 3.8 GB a day (computed), and no idle ledger |
+| a write quorum of `f + 1` | A start would need all of those nodes. |
+| signed receipts | About 0.09 cores for the gateways' checks (computed). A MAC key comes with each direct reply. |
+| sequence numbers against replays | My first design. A process that is resumed from a memory snapshot would overwrite the higher count, and the collector could drop the only reply that shows it. |
+| compare-and-swap on the previous counter | Chosen. It stops replays and keeps that evidence, and a ledger node needs no further state. A node that misses one counter fails until the next direct round. |
+| a direct copy of a counter whose collected round is late | It could arrive after a later counter, and lower the slot. Each counter takes one route, and the next direct one decides for a failed one. |
+
+The collector's open rounds and two lingers came, and the gateway's keys and backoff. A first receipt takes one more round trip.
+
+`curlew-counters/tests/rounds.rs` runs the three parts with a collector that drops, delays, replays and alters. A test fails without each input of the two MACs and of the key, without the count of distinct
+nodes, and without the change to direct rounds. The counters are not in `curlew-sim`.
+
+Together with [the cheaper links](link-cost.md), an idle cluster went from 1.57, 1.48 and 1.49 cores to 0.79, 0.76 and 0.80. The goal of 0.3 is not reached:
+
+| threads | cores | wake-ups a second | mostly for |
+| --- | --- | --- | --- |
+| gateways | 0.21 | 2,400 | the counter and the state machine's tick, each every 100 ms. tokio's timer wheel wakes twice for a timer above 64 ms. |
+| ledger nodes' servers | 0.20 | 3,800 | 2,880 heartbeats of auditors |
+| auditors | 0.15 | 1,400 | those heartbeats |
+| consensus | 0.13 | 1,400 | an empty block each second, probes and pings |
+| the counters' stores | 0.04 | 500 | 120 syncs |
+
+Heartbeats at common times would share wake-ups, but only where all auditors are equally far away. Fewer of them would delay the detection of a failed firm. I changed neither.

@@ -31,3 +31,11 @@ all 80,000 payments in 11.4 s, with a median of 1,491 ms. The machine had a load
 
 Timers round up to a millisecond. TCP still sees loopback, so slow start, loss and bandwidth do not appear.
 The relay's CPU time counts toward the node's.
+
+## Without the relay
+
+The relay cost each message two wake-ups and three copies, and consensus a further loopback connection. Now each receiver holds its decoded messages back, on the thread that reads them. A command
+adds no delay, so its peer adds both. Handshakes and the closing of a full socket are no longer delayed, and a thread that is busy stamps a message late.
+
+At 20,000/s on 32 vCPUs, a round trip of 30 ms added 108, 133 and 171 µs to a payment's CPU with the relay, and 14, 86 and 62 without. Both builds saturated the machine, and the second also had
+[the cheaper links](link-cost.md).
