@@ -38,14 +38,14 @@ Announcements are repeated by the timer of shares. The 90 days of members have n
 
 ## Measurements
 
-All are from the development profile, on 32 shared cores at a load average of 60 to 120.
+All are from the development profile, on 32 shared cores at a load average of 60 to 120, and over 200 in the third run of the first row.
 
 | what | result |
 | --- | --- |
-| `upgrade/rolling`: 8 firms, 16 auditors, 3 members, 50 payments a second; 2 runs | 0 violations and 0 refusals in 10,083 and 7,179 payments. The longest gap in verdicts took 1,372 and 426 ms. A member with one gateway waited up to 4.6 s for its own payments while that restarted. |
+| `upgrade/rolling`: 8 firms, 16 auditors, 3 members, 50 payments a second; 3 runs | 0 violations and 0 refusals in 10,083, 7,179 and 14,260 payments. The longest gap in verdicts took 1,372, 426 and 1,938 ms. A member with one gateway waited up to 4.6 s for its own payments while that restarted. |
 | p50 of verdicts at a round trip of 100 ms, 12 firms, 100 payments a second; 3 alternating runs of 10 s | 677, 713 and 663 ms without a prepared upgrade; 812, 709 and 769 ms with one. Up to 0.7 s were stolen in a run. At 30 ms the noise exceeded the difference. |
 | one state digest, median of 9 | 2.5 ms with 400,000 listed keys (3.2 MB), and 7.6 ms with 1,000,000 (8.0 MB). It stays on the executor's thread. |
-| the two tests on processes | 184 and 128 s, side by side. They share the second build with the tests of liars. |
+| the two tests on processes | 184 and 128 s, side by side; the first took 350 s in the third run. They share the second build with the tests of liars. |
 
 Each defence was removed in turn:
 
@@ -60,4 +60,4 @@ Each defence was removed in turn:
 - A node of the previous release that was down at the switch learns of it only from a block that it can decode. Otherwise it stays not ready without naming the cause, and
   `protocol status` shows it as lagging.
 - Nothing enforces the members' 90 days, and no code rotates the beacon key.
-- In the first run, some node took 27 s to become ready after the last step, while payments were served. The second run did not show it, and the cause is unknown.
+- In the first run, some node took 27 s to become ready after the last step, while payments were served. The other runs did not show it, and the cause is unknown.
