@@ -67,7 +67,9 @@ pub use job_liars::{JobBehaviour, JobLiar};
 pub use latency::{LatencyReport, Load};
 pub use maintenance::reconstruct;
 pub use paths::LinkConditions;
-pub use random_run::{run_pruned_seed, run_replicated_seed, run_seed, run_upgraded_seed};
+pub use random_run::{
+    run_pruned_seed, run_replicated_seed, run_seed, run_slow_seed, run_upgraded_seed,
+};
 pub use requests::RequestHandle;
 pub use simulation::Simulation;
 pub use truth::BatchTruth;

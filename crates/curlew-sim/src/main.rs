@@ -12,7 +12,9 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::{Parser, Subcommand};
-use curlew_sim::{RunResult, run_pruned_seed, run_replicated_seed, run_seed, run_upgraded_seed};
+use curlew_sim::{
+    RunResult, run_pruned_seed, run_replicated_seed, run_seed, run_slow_seed, run_upgraded_seed,
+};
 use tracing::level_filters::LevelFilter;
 
 use self::latency_command::{LatencyArguments, print_latency};
@@ -41,6 +43,9 @@ struct Arguments {
     /// Upgrades the network during each run.
     #[arg(long, conflicts_with_all = ["replicas", "pruning"])]
     upgrade: bool,
+    /// Pauses the hosts of 12 firms, and some of them most of the time.
+    #[arg(long, conflicts_with_all = ["replicas", "pruning", "upgrade"])]
+    slow_hosts: bool,
     /// The number of threads.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: u16,
@@ -55,7 +60,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Applies open-loop load to a network without faults, and prints the latency in virtual time.
+    /// Applies open-loop load, and prints the latency in virtual time.
     Latency(LatencyArguments),
 }
 
@@ -110,6 +115,8 @@ fn run_seeds(
             run_pruned_seed(seed)
         } else if arguments.upgrade {
             run_upgraded_seed(seed)
+        } else if arguments.slow_hosts {
+            run_slow_seed(seed)
         } else if arguments.replicas {
             run_replicated_seed(seed)
         } else {

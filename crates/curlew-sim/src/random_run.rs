@@ -21,7 +21,9 @@ use crate::members::add_member_changes;
 use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::random_replicas::add_replica_faults;
 use crate::vote_faults::add_vote_losses;
-use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
+use crate::{
+    Config, DiskState, Fault, FeedBehaviour, PausePattern, PlantedBug, RunResult, Simulation,
+};
 
 /// Actions with their times, in any order.
 pub(crate) type TimedActions = Vec<(u64, Action)>;
@@ -67,24 +69,63 @@ pub(crate) enum Action {
 
 /// Runs the simulation that `seed` determines. `planted_bug` is `None` except in tests of the checks.
 pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
-    run_random_schedule(seed, planted_bug, 1, None, false)
+    run_random_schedule(seed, planted_bug, 1, None, Extra::None)
 }
 
 /// Like [`run_seed`], with 2 to 4 gateway processes for the first member, and further faults of those.
 pub fn run_replicated_seed(seed: u64) -> RunResult {
-    run_random_schedule(seed, None, 2 + (seed % 3) as usize, None, false)
+    run_random_schedule(seed, None, 2 + (seed % 3) as usize, None, Extra::None)
 }
 
 /// Like [`run_seed`], with a block retention of 1 s, and for every fourth seed 3 gateway processes.
 pub fn run_pruned_seed(seed: u64) -> RunResult {
-    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, Some(1000), false)
+    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, Some(1000), Extra::None)
 }
 
 /// Like [`run_pruned_seed`] for odd seeds and [`run_seed`] for even ones, during a rolling upgrade. In a
 /// release without the next version, every node then has the view of a gateway that lags.
 pub fn run_upgraded_seed(seed: u64) -> RunResult {
     let replica_count = if seed % 4 == 3 { 3 } else { 1 };
-    run_random_schedule(seed, None, replica_count, (seed % 2 == 1).then_some(1000), true)
+    run_random_schedule(seed, None, replica_count, (seed % 2 == 1).then_some(1000), Extra::Upgrade)
+}
+
+/// Like [`run_seed`] with 12 firms, of which 1 or 2 are throttled and the others busy, and with steady payments
+/// of all members, which the ledger needs to find them slow. Every fourth seed has 3 gateway processes.
+pub fn run_slow_seed(seed: u64) -> RunResult {
+    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, None, Extra::SlowHosts)
+}
+
+/// What a run has beside the schedule of [`run_seed`].
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    None,
+    Upgrade,
+    SlowHosts,
+}
+
+fn add_slow_hosts(simulation: &mut Simulation, schedule: &mut TimedActions, random: &mut impl Rng) {
+    let duration_ms = random.random_range(5000..20_000);
+    let throttled = [(); 2].map(|()| FirmId(random.random_range(0..12)));
+    for firm in (0..12).map(FirmId) {
+        let pattern = match throttled.contains(&firm) {
+            true => {
+                PausePattern { min_pause_ms: 240, max_pause_ms: 240, ..PausePattern::THROTTLED }
+            }
+            false => PausePattern::create_busy(3, 200),
+        };
+        simulation.schedule_pauses(
+            &simulation.list_firm_nodes(firm),
+            pattern,
+            firm.0.into(),
+            duration_ms,
+        );
+    }
+    let members = (0..simulation.config.member_count as u8).map(MemberId);
+    for member in members.filter(|&it| Some(it) != simulation.config.receive_only_member) {
+        let create =
+            |time_ms| (time_ms, Action::Submit { member, payment_count: 1, resubmission_count: 0 });
+        schedule.extend((0..4000).step_by(150).map(create));
+    }
 }
 
 fn run_random_schedule(
@@ -92,14 +133,17 @@ fn run_random_schedule(
     planted_bug: Option<PlantedBug>,
     replica_count: usize,
     block_retention_ms: Option<u64>,
-    has_upgrade: bool,
+    extra: Extra,
 ) -> RunResult {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
     let mut config =
         Config { planted_bug, replica_count, block_retention_ms, ..draw_config(seed, &mut random) };
-    if has_upgrade {
+    if extra == Extra::SlowHosts {
+        config.auditor_counts.resize(12, 1);
+    }
+    if extra == Extra::Upgrade {
         config.genesis_version = ProtocolVersion::FIRST_ROLLING as u32;
     }
     let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
@@ -140,7 +184,10 @@ fn run_random_schedule(
     if has_faults && vote_random.random_ratio(1, 3) {
         add_vote_losses(&simulation.config, &mut schedule, &mut vote_random);
     }
-    if has_upgrade {
+    if extra == Extra::SlowHosts {
+        add_slow_hosts(&mut simulation, &mut schedule, &mut random);
+    }
+    if extra == Extra::Upgrade {
         let interval_ms = random.random_range(500..3000);
         schedule.extend((1..=8).map(|step| (step * interval_ms, Action::AdvanceUpgrade)));
     }

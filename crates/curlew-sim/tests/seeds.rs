@@ -59,6 +59,13 @@ fn takeovers_and_partitions_between_replicas_keep_every_invariant() {
 }
 
 #[test]
+fn slow_and_busy_hosts_keep_every_invariant() {
+    for seed in 0..4 {
+        assert_eq!(curlew_sim::run_slow_seed(seed).violations, [], "seed {seed}");
+    }
+}
+
+#[test]
 fn update_is_never_older_than_an_earlier_lookup() {
     for seed in [2711, 2995, 8020, 9105] {
         assert_eq!(run_seed(seed, None).violations, [], "seed {seed}");
