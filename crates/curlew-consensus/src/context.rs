@@ -53,13 +53,8 @@ impl PacedClock {
         Self(watch::Sender::new(Rate { base_time, base_instant, slowdown: Some(1) }))
     }
 
-    pub fn get_time(&self) -> SystemTime {
-        self.0.borrow().get_time(Instant::now())
-    }
-
-    /// Moves the clock forward to `time` at once, unless that is past.
-    pub fn skip_to(&self, time: SystemTime) {
-        let duration = time.duration_since(self.get_time()).unwrap_or_default();
+    /// Moves the clock forward by `duration` at once.
+    pub fn skip_time(&self, duration: Duration) {
         self.0.send_modify(|rate| rate.base_time += duration);
     }
 
@@ -100,7 +95,7 @@ impl<S: Clone + Send + Sync + 'static> Shared for S {}
 
 impl<S: Shared> Clock for MonotonicContext<S> {
     fn current(&self) -> SystemTime {
-        self.clock.get_time()
+        self.clock.0.borrow().get_time(Instant::now())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<S> {

@@ -1,5 +1,4 @@
-//! Times the leaders' proposals and probes. It finds the slow leaders, and how long a proposal is worth
-//! waiting for. See journal/slow-firms.md.
+//! Times the leaders' proposals and probes, to find the slow ones. See journal/slow-firms.md.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -11,17 +10,8 @@ const LATE_INCREMENT: u32 = 2;
 /// A node is slow from this score on, until its score is 0 again.
 const SLOW_SCORE: u32 = 8;
 const MAX_SCORE: u32 = 12;
-/// The number of recent views whose lateness is kept. Half of them suffice for a timeout.
+/// The number of recent views whose median lateness is the usual one.
 const VIEW_COUNT: usize = 48;
-/// A proposal may be this late, plus `TIMEOUT_FACTOR` times the lateness at `TIMEOUT_PERCENTILE`. Where many
-/// proposals are late, the next leader is no better, and a nullified view only adds its delay.
-const MIN_TIMEOUT: Duration = Duration::from_millis(30);
-const TIMEOUT_FACTOR: u32 = 3;
-const TIMEOUT_PERCENTILE: usize = 88;
-/// After this many failed views in a row, only Simplex's own timeouts apply until a view succeeds.
-const MAX_FAILED_VIEW_COUNT: u32 = 2;
-/// A node that notices a deadline this late was paused itself, and may have the proposal in its sockets.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Default)]
 struct Score {
@@ -41,24 +31,14 @@ pub(crate) struct LeaderMonitor {
     pub(crate) busy_since: Option<Instant>,
     /// Whether there were enough before the latest proposal.
     pub(crate) was_busy: bool,
-    failed_view_count: u32,
-    /// The view in which this node last noticed its own pause, and when.
-    resumption: Option<(u64, Instant)>,
 }
 
 impl LeaderMonitor {
-    /// Records a broadcast entry of `client`. Returns whether it is the one that makes `required_count` clients.
-    pub(crate) fn record_client(
-        &mut self,
-        client: u32,
-        required_count: usize,
-        now: Instant,
-    ) -> bool {
-        let is_enough = self.busy_since.is_none()
-            && self.clients.insert(client)
-            && self.clients.len() >= required_count;
-        self.busy_since = self.busy_since.or(is_enough.then_some(now));
-        is_enough
+    /// Records a broadcast entry of `client`, of which `required_count` are enough.
+    pub(crate) fn record_client(&mut self, client: u32, required_count: usize, now: Instant) {
+        if self.busy_since.is_none() && self.clients.insert(client) {
+            self.busy_since = (self.clients.len() >= required_count).then_some(now);
+        }
     }
 
     /// Records a proposal of the node at `index`, with its `lateness` if the node owed it.
@@ -72,14 +52,15 @@ impl LeaderMonitor {
 
     /// Records that a proposal of the node at `index` arrived, or its view failed, `lateness` after it was owed.
     pub(crate) fn record_lateness(&mut self, index: usize, lateness: Duration) {
-        self.record_sample(index, lateness, self.get_lateness_at(50));
+        let mut sorted = Vec::from(self.latenesses.clone());
+        sorted.sort_unstable();
+        self.record_sample(
+            index,
+            lateness,
+            sorted.get(sorted.len() / 2).copied().unwrap_or_default(),
+        );
         self.latenesses.truncate(VIEW_COUNT - 1);
         self.latenesses.push_front(lateness);
-    }
-
-    /// Records how a view ended whose leader was not skipped.
-    pub(crate) fn record_outcome(&mut self, is_finalized: bool) {
-        self.failed_view_count = if is_finalized { 0 } else { self.failed_view_count + 1 };
     }
 
     /// Compares a `duration` of the node at `index` with the `reference` of the others.
@@ -95,30 +76,5 @@ impl LeaderMonitor {
 
     pub(crate) fn list_slow_nodes(&self) -> impl Iterator<Item = usize> {
         self.scores.iter().enumerate().filter(|(_, score)| score.is_slow).map(|(index, _)| index)
-    }
-
-    /// Returns when a step of `view` that is `expected` at some time expires, unless only Simplex's timeouts apply.
-    pub(crate) fn poll_deadline(
-        &mut self,
-        view: u64,
-        expected: Instant,
-        now: Instant,
-    ) -> Option<Instant> {
-        if self.latenesses.len() < VIEW_COUNT / 2 || self.failed_view_count >= MAX_FAILED_VIEW_COUNT
-        {
-            return None;
-        }
-        let timeout = MIN_TIMEOUT + TIMEOUT_FACTOR * self.get_lateness_at(TIMEOUT_PERCENTILE);
-        self.resumption.take_if(|(earlier_view, _)| *earlier_view != view);
-        if now > expected + timeout + MAX_TIMER_DELAY {
-            self.resumption.get_or_insert((view, now));
-        }
-        Some(self.resumption.map_or(expected, |(_, time)| time.max(expected)) + timeout)
-    }
-
-    fn get_lateness_at(&self, percentile: usize) -> Duration {
-        let mut sorted = Vec::from(self.latenesses.clone());
-        sorted.sort_unstable();
-        sorted.get(sorted.len() * percentile / 100).copied().unwrap_or_default()
     }
 }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::ViewStep;
-
 /// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 
@@ -62,13 +60,5 @@ impl ViewTimeouts {
         let leader = min_block_interval + LEADER_TIMEOUT;
         let certification = leader + LEADER_TIMEOUT;
         Self { leader, certification, inactivity: certification + Duration::from_millis(10) }
-    }
-
-    /// Returns the timeout of `step`.
-    pub fn get_timeout(&self, step: ViewStep) -> Duration {
-        match step {
-            ViewStep::Proposal => self.leader,
-            ViewStep::Certification => self.certification,
-        }
     }
 }

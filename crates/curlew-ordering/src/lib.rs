@@ -20,7 +20,7 @@ pub use self::mempool::{Entry, Mempool, SelectedEntry};
 pub use self::pacer::Pacer;
 pub use self::quotas::{QUOTA_BURST_BYTES, StorageQuotas};
 pub use self::references::References;
-pub use self::scheduler::{Actions, ELAPSED_TOLERANCE, Forward, Recipient, Scheduler, ViewStep};
+pub use self::scheduler::{Actions, ELAPSED_TOLERANCE, Forward, Recipient, Scheduler};
 
 /// The largest entry.
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;

@@ -167,16 +167,6 @@ impl Pacer {
         (self.proposal.1 + interval).max(self.earliest_due_at)
     }
 
-    /// Returns when the latest proposal was sent.
-    pub(crate) fn get_proposal_time(&self) -> Instant {
-        self.proposal.1
-    }
-
-    /// Whether failed views or large blocks have lengthened the timeouts.
-    pub(crate) fn has_lengthened_timeouts(&self) -> bool {
-        self.slowdown > 1 || self.recent_block_bytes >= BLOCK_BYTES_PER_SLOWDOWN
-    }
-
     /// Returns how many times slower than real time Simplex's clock runs at `now`, or `None` while it
     /// is paused, and when that changes. It pauses while the leader rightly waits for `due_time`
     /// beyond the minimum interval, which the leader timeout includes.

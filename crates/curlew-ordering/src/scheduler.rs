@@ -1,7 +1,8 @@
 //! The state machine that combines the mempool and the pacer.
 
-mod expiry;
+mod slow_leaders;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,6 @@ use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
-use self::expiry::ViewExpiry;
-pub use self::expiry::ViewStep;
 use crate::distances::Distances;
 use crate::leader_monitor::LeaderMonitor;
 use crate::{
@@ -56,8 +55,8 @@ pub enum Recipient {
 pub struct Actions {
     /// How many times slower than real time Simplex's clock runs from now on; `None` pauses it.
     pub clock_slowdown: Option<u32>,
-    /// The step of the current view whose timeout to expire.
-    pub expired_step: Option<ViewStep>,
+    /// Whether to expire the leader timeout of the current view.
+    pub skips_leader: bool,
     /// The messages to send.
     pub forwards: Vec<(Recipient, Forward)>,
     /// When to poll again if no input arrives.
@@ -83,7 +82,10 @@ pub struct Scheduler<C> {
     /// The latest epoch and view for which a demand was sent, and whether to every node.
     announced: (u64, u64, bool),
     monitor: LeaderMonitor,
-    expiry: ViewExpiry,
+    /// The node indices of the leaders that the ledger skips.
+    skipped_leaders: BTreeSet<usize>,
+    /// The latest view whose leader timeout was expired early.
+    skipped_view: u64,
 }
 
 impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
@@ -102,7 +104,8 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
             next_forward_at: now,
             announced: (0, 0, false),
             monitor: LeaderMonitor::default(),
-            expiry: ViewExpiry::default(),
+            skipped_leaders: BTreeSet::new(),
+            skipped_view: 0,
         }
     }
 
@@ -113,7 +116,8 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     /// Restarts the views for the epoch of `committee`.
     pub fn enter_epoch(&mut self, committee: Arc<C>, now: Instant) {
         (self.committee, self.is_voting) = (committee, false);
-        (self.distances, self.monitor, self.expiry) = Default::default();
+        (self.distances, self.monitor, self.skipped_leaders, self.skipped_view) =
+            Default::default();
         self.mempool.enter_epoch();
         self.mempool.quotas.enter_epoch(self.leaders().node_count());
         self.pacer.enter_epoch(self.leaders().node_count(), now);
@@ -135,9 +139,10 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         self.mempool.submit(entry, source, now)?;
         // A member and the auditors of f firms are one too few.
         let required_count = self.leaders().fault_tolerance() + 2;
-        let is_newly_busy =
-            broadcaster.is_some_and(|it| self.monitor.record_client(it, required_count, now));
-        Ok(!is_scheduled || is_newly_busy)
+        if let Some(client) = broadcaster {
+            self.monitor.record_client(client, required_count, now);
+        }
+        Ok(!is_scheduled)
     }
 
     /// Handles a [`Forward`] of this epoch from the node with the index `origin`.
@@ -191,12 +196,8 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
 
     /// Handles the certificate that skips `view`.
     pub fn handle_nullification(&mut self, view: u64, now: Instant) {
-        if view == self.pacer.get_view() && !self.is_skipped(view) {
-            if let Some(lateness) = self.compute_lateness(view, now) {
-                let index = self.leaders().get_leader_index(view);
-                self.monitor.record_lateness(index, lateness);
-            }
-            self.monitor.record_outcome(false);
+        if let Some(lateness) = self.compute_lateness(view, now) {
+            self.monitor.record_lateness(self.leaders().get_leader_index(view), lateness);
         }
         self.mempool.handle_nullification(view);
         self.pacer.enter_view(view + 1, now);
@@ -206,7 +207,6 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     pub fn handle_finalization(&mut self, view: u64, now: Instant) {
         self.pacer.handle_proposal(view, now);
         self.pacer.handle_finalization(view, now);
-        self.monitor.record_outcome(true);
     }
 
     /// Handles the start of the execution of the block of `epoch` and `view`.
@@ -263,8 +263,9 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
             return actions;
         }
         let (epoch, is_leader) = (self.leaders().epoch, self.is_leader(view));
-        let (expired_step, expiry_at) = self.poll_expiry(now);
-        actions.expired_step = expired_step;
+        if view == self.pacer.get_view() && self.is_skipped(view) && self.skipped_view < view {
+            (self.skipped_view, actions.skips_leader) = (view, true);
+        }
 
         let leader = Recipient::Node(self.leaders().get_leader_index(view));
         let has_waiting_entries = self.mempool.has_waiting_entries();
@@ -297,7 +298,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         }
 
         let forward_at = has_waiting_entries.then_some(self.next_forward_at);
-        let wake_times = [clock_change_at, forward_at, Some(announce_at), expiry_at];
+        let wake_times = [clock_change_at, forward_at, Some(announce_at)];
         actions.wake_time = wake_times.into_iter().flatten().filter(|&time| time > now).min();
         actions
     }

@@ -138,12 +138,6 @@ impl Simulation {
         self.ordering.nodes.values_mut().for_each(|it| it.scheduler.mempool = Default::default());
     }
 
-    /// Returns the leader of the view that is `offset` after the first one without a proposal.
-    pub fn get_leader(&self, offset: u64) -> FirmId {
-        let node = self.ordering.nodes.values().next().expect("a ledger node runs");
-        FirmId(node.scheduler.committee.get_leader_index(self.ordering.view + offset) as u8)
-    }
-
     /// Returns the leaders that the ledger skips after the latest block.
     pub fn list_skipped_leaders(&self) -> BTreeSet<FirmId> {
         self.consensus.replica.ledger.list_skipped_leaders()
@@ -304,7 +298,7 @@ impl Simulation {
         }
         let (actions, view) = (scheduler.poll_actions(now), scheduler.pacer.get_view());
         clock.update(now_ms, view, actions.clock_slowdown.filter(|_| !is_stalled));
-        if actions.expired_step.is_some() {
+        if actions.skips_leader {
             clock.elapsed_ms = f64::INFINITY;
         }
         for (recipient, forward) in actions.forwards {
@@ -322,7 +316,7 @@ impl Simulation {
     fn advance_view(&mut self, firm: FirmId) -> Option<u64> {
         let (view, scheduler) = (self.ordering.view, &self.ordering.nodes[&firm].scheduler);
         let is_leader =
-            scheduler.is_leader(view) && !scheduler.is_skipped(view) && !self.is_view_spoiled(firm);
+            scheduler.is_leader(view) && !scheduler.is_skipped(view) && !self.is_view_spoiled();
         let (now_ms, ordering) = (self.now_ms(), &self.ordering);
         let OrderingNode { scheduler, clock, .. } = &*ordering.nodes[&firm];
         let leader_index = scheduler.committee.get_leader_index(ordering.view);
@@ -344,26 +338,11 @@ impl Simulation {
         None
     }
 
-    /// Whether so many nodes vote to nullify the current view, before a proposal that `leader` sends now
-    /// reaches them, that the others cannot notarize it.
-    fn is_view_spoiled(&mut self, leader: FirmId) -> bool {
-        let (now_ms, now) = (self.now_ms(), self.ordering.to_instant(self.now_ms()));
-        let voters = Vec::from_iter(self.fixture.network.firms().filter(|&it| self.is_voter(it)));
-        let is_timely = |&&firm: &&FirmId| {
-            let pair = (NodeId::Ledger(leader), NodeId::Ledger(firm));
-            let arrival =
-                self.ordering.to_instant(now_ms + self.paths.get_conditions(pair).delay_ms);
-            let (view, has_voted) =
-                (self.ordering.view, self.ordering.nullify_votes.contains_key(&firm));
-            let scheduler = &mut self.ordering.get_node(firm).scheduler;
-            !has_voted
-                && (scheduler.pacer.get_view() != view
-                    || scheduler
-                        .poll_view_deadline(now)
-                        .is_none_or(|(_, deadline)| arrival <= deadline))
-        };
-        voters.iter().filter(is_timely).count()
-            < self.fixture.network.firm_quorum().min(voters.len())
+    /// Whether so many nodes have voted to nullify the current view that the others cannot notarize it.
+    fn is_view_spoiled(&self) -> bool {
+        let (firms, votes) = (self.fixture.network.firms(), &self.ordering.nullify_votes);
+        let remaining = firms.filter(|&it| self.is_voter(it) && !votes.contains_key(&it));
+        !votes.is_empty() && remaining.count() < self.fixture.network.firm_quorum()
     }
 
     fn send_forward(&mut self, firm: FirmId, recipient: Recipient, forward: &Forward) {

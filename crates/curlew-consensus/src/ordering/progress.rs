@@ -89,10 +89,7 @@ pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: A
     };
     match activity {
         Activity::Notarize(vote) => record(vote.signer().into(), Vote::Notarize(vote)),
-        Activity::Nullify(vote) => {
-            node.scheduler.handle_nullify_vote(epoch, view);
-            record(vote.signer().into(), Vote::Nullify(vote));
-        }
+        Activity::Nullify(vote) => record(vote.signer().into(), Vote::Nullify(vote)),
         Activity::Finalize(vote) => record(vote.signer().into(), Vote::Finalize(vote)),
         Activity::Notarization(_) => {
             update(&|state| state.pacer.handle_proposal(view, now));

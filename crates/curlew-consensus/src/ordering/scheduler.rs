@@ -64,13 +64,6 @@ impl Scheduler {
         }
     }
 
-    pub fn handle_nullify_vote(&self, epoch: u64, view: u64) {
-        let mut state = self.lock();
-        if state.committee.epoch == epoch && state.handle_nullify_vote(view) {
-            self.changes.send_replace(());
-        }
-    }
-
     pub async fn wait_until_due(&self) {
         let mut changes = self.changes.subscribe();
         loop {
@@ -93,20 +86,14 @@ async fn wait_for_change(changes: &mut watch::Receiver<()>, deadline: Option<Ins
 pub async fn run_scheduler(node: Arc<Node>) -> Result<(), ConsensusError> {
     let scheduler = &node.scheduler;
     let mut changes = scheduler.changes.subscribe();
-    let timeouts = ViewTimeouts::new(node.config.min_block_interval);
-    // Simplex enters a view first, so its deadlines count from an earlier time than this one.
-    let (mut round, mut round_start) = ((0, 0), scheduler.clock.get_time());
     loop {
-        let (actions, committee, view) = {
+        let (actions, committee) = {
             let mut state = scheduler.lock();
-            (state.poll_actions(Instant::now()), state.committee.clone(), state.pacer.get_view())
+            (state.poll_actions(Instant::now()), state.committee.clone())
         };
-        if round != (committee.epoch, view) {
-            (round, round_start) = ((committee.epoch, view), scheduler.clock.get_time());
-        }
         scheduler.clock.set_slowdown(actions.clock_slowdown);
-        if let Some(step) = actions.expired_step {
-            scheduler.clock.skip_to(round_start + timeouts.get_timeout(step));
+        if actions.skips_leader {
+            scheduler.clock.skip_time(ViewTimeouts::new(node.config.min_block_interval).leader);
         }
         for (recipient, forward) in actions.forwards {
             match recipient {

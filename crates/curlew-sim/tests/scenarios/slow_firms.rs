@@ -195,19 +195,6 @@ fn substitutes_that_never_precede_the_holder_cease() {
 }
 
 #[test]
-fn paused_leader_delays_the_next_block_by_less_than_the_leader_timeout() {
-    let mut simulation = start_simulation(create_config(1));
-    load_until(&mut simulation, 2000, |_| false);
-    assert_eq!(simulation.count_nullified_views(), 0);
-    simulation.begin_fault(Fault::Pause(NodeId::Ledger(simulation.get_leader(2))));
-    let height = simulation.blocks().len();
-    // That is 6 blocks without the pause. The leader timeout would leave time for 2.
-    load_until(&mut simulation, 250, |_| false);
-    assert!(simulation.blocks().len() - height >= 4);
-    assert_eq!(simulation.count_nullified_views(), 1);
-}
-
-#[test]
 fn p99_stays_under_a_second_when_three_firms_stop_together() {
     let mut simulation = start_simulation(create_config(3));
     let load = Load { rate: 200.0, warm_up_ms: 2200, duration_ms: 1000 };
