@@ -89,6 +89,19 @@ mod tests {
     }
 
     #[test]
+    fn small_entry_goes_to_the_next_two_leaders_only_under_load() {
+        for (client_count, length, expected) in
+            [(5, 100, &[53, 51][..]), (5, 5000, &[51]), (1, 100, &[51])]
+        {
+            let (mut scheduler, now) = run_views(client_count, &[]);
+            scheduler.set_skipped_leaders([4].into());
+            scheduler.submit_entry(Entry::new(vec![0; length].into()), None, now).unwrap();
+            let forwards = scheduler.poll_actions(now).forwards;
+            assert_eq!(Vec::from_iter(forwards.iter().map(|(_, forward)| forward.view)), expected);
+        }
+    }
+
+    #[test]
     fn skipped_leaders_are_ignored_after_four_views_without_a_finalization() {
         let (mut scheduler, now) = run_views(5, &[]);
         assert!(!scheduler.poll_actions(now).skips_leader);

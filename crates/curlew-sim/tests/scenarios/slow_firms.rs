@@ -206,3 +206,16 @@ fn p99_stays_under_a_second_when_three_firms_stop_together() {
     assert_eq!(report.missing_count, 0);
     assert!(report.timeline_p99_ms.iter().all(|&it| it < 1000), "{:?}", report.timeline_p99_ms);
 }
+
+#[test]
+fn firm_that_falls_silent_under_load_is_suspended_whatever_the_phase_of_its_heartbeats() {
+    for load_ms in [1000, 1100, 1200] {
+        let mut simulation = start_simulation(create_config(3));
+        load_until(&mut simulation, load_ms, |_| false);
+        for auditor in 12..15 {
+            simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(auditor))));
+        }
+        // Its heartbeats alone take up to 500 ms, and the reports 100 ms more.
+        assert!(load_until(&mut simulation, 450, |it| get_suspended(it).len() == 3), "{load_ms}");
+    }
+}
