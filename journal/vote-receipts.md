@@ -36,6 +36,18 @@ The table precedes the shorter proof. With it, the p50 at 400 payments a second 
 The floor of the present draw is 10δ, or 150 ms at a round trip of 30 ms. The rest is the wait for a block, the syncs, the lingers and the slowest holder.
 From a round trip of about 260 ms on, the path exceeds the window of 1.6 s, and verdicts wait for their block as before.
 
+On real processes, `benchmarks/measure.sh` gave these figures in three alternating runs of 0d9dc704 and a7314a84, on an idle machine of 32 cores with at most 2 s stolen.
+
+| load, at a round trip of 30 ms | | p50, ms | p99, ms | CPU for a payment, µs |
+| --- | --- | --- | --- | --- |
+| 400/s for 8 s | before | 306, 303, 303 | 376, 337, 338 | 34,078, 31,459, 31,513 |
+| | after | 230, 229, 230 | 263, 260, 262 | 33,253, 32,953, 33,509 |
+| 20,000/s for 15 s | before | 2,298, 1,499, 1,464 | 8,479, 3,434, 5,968 | 1,779, 1,592, 1,646 |
+| | after | 1,477, 1,462, 1,342 | 6,722, 7,803, 7,315 | 1,680, 1,714, 1,681 |
+
+The median CPU time rose by 6% and 2%. At 20,000/s both builds saturated the machine and audited 16,400 to 18,400 a second, so those latencies show only a queue.
+[The next steps](shorter-path.md) follow the remaining time.
+
 ## Decisions
 
 - **Only witnesses can deny a receipt.** The first design also took the word of 4 holders that they had not voted. One lying voter defeats that, and a restarted holder
@@ -45,6 +57,7 @@ From a round trip of about 260 ms on, the path exceeds the window of 1.6 s, and 
 - **A witness logs detached votes, not reports.** Receipts then share the record, the relay and the message of the stall path. A limit of 8 votes for each holder and batch
   replaces a limit on bytes.
 - **A witness answers only for unsettled batches**, and not while it executes blocks again. A reply with its height would rarely be usable, since a gateway lags it.
+- **`unknown` needs the witnesses' denials.** A repetition first got that state 3 s after a restart, even if the only witnesses with its votes had not replied. A change of timing exposed it.
 - **Vote seals are per batch.** An epoch usually needs none, since its batches settle first, and a payment that never gets its verdict delays one epoch by a block.
 
 ## What did not go
@@ -61,7 +74,7 @@ The gateway no longer relays receipted votes after 500 ms. It first skipped the 
 fewer copies in a stall. It still verifies the votes itself, for certificates and for its heartbeats.
 
 A witness verifies no further signature, since it shares a cache with the block's execution. It adds one message for each batch, and one sync for the batches that complete
-within 4 ms, unless a sync for acceptance receipts comes first. That CPU time was not measured.
+within 4 ms, unless a sync for acceptance receipts comes first.
 
 ## The gateway's flush
 
