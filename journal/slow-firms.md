@@ -1,0 +1,105 @@
+# Slow firms, slow leaders and short pauses
+
+## Problem
+
+A batch has seats at all 12 firms and waits for the slowest, and a view waits for its leader. A dead firm was suspended and skipped, but a slow one
+stayed, so it cost more: a p99 of 855 against 386 ms on separate machines. A firm that was paused 80% of the time showed as healthy. A saturated
+network without any fault sent 6 to 9% of its shares to substitutes.
+
+## Method
+
+`curlew-sim latency` and `curlew cluster pause` share one seeded pattern of pauses. *Throttled* is 20 ms of running in each 100 ms. *Busy* is log-uniform pauses of
+5 to 200 ms, 5 or 10% of the time. *Stolen* is 5 to 50 ms, 30% of the time, after [the separate machines](separate-machines.md). *Mixed* is a firm killed, one throttled, and an
+auditor that withholds its acknowledgements. A seed gives both sides the same pauses. "Before" is the same build with the changes switched off.
+
+Simulated figures are in virtual time, at 400/s and a round trip of 30 ms, for seeds 0 to 2. The simulator has no processors: a throttled firm builds no backlog. One disk
+sync or proof in 100 takes up to 120 ms there, which is most of the healthy p99.
+
+## Result
+
+| simulated p99, ms | before | after |
+| --- | --- | --- |
+| healthy | 324, 325, 329 | 316, 304, 298 |
+| mixed, from its sixth second | 452, 421, 434 | 328, 338, 327 |
+| the same without suspension; without skipped leaders (seed 0) | | 392; 450 |
+| mixed, worst second | 518, 759, 934 | 1,100, 922, 909 |
+| 3 firms killed, worst second | 996, 913, 989 | 897, 902, 866 |
+| 3 firms frozen with open connections, worst second | 1,146, 1,394, 1,091 | 941, 1,026, 1,084 |
+| busy 5%, with 8 members, 12 auditors and syncs of 1 ms, at 200/s | 419, 360, 388 | 406, 350, 389 |
+| stolen | 383, 396, 399 | 384, 400, 394 |
+
+The mixed faults cost 4 to 11% of the p99, against 30 to 40%. Their worst second depends on whether 1% of its payments draw both the killed firm and the liar,
+which forces a retry. Random pauses cost what they did.
+
+## Finding a slow auditor
+
+| option | result |
+| --- | --- |
+| late in 6 of the last 8 lanes, counting lanes with over a third of the members | Not built. At 400/s a block has about 9 of 40 members, so no lane counts. Two pauses of 125 ms are 6 lanes, so busy hosts would flap. |
+| one sum over all batches, and a set of accusing members | Not built. At low load one member is alone in most blocks, and chance supplies the other accusers. |
+| the auditor's own report | It cannot be framed, but misses slow links and liars. It decides only the return. |
+| a cumulative sum for each member, weighted by time (chosen) | An honest member's sum is the whole test, so a third of the members cannot frame. The throttled firm is out within 6 s. No busy or stolen run excluded anybody. |
+
+With payments from at most a third of the members, nobody is suspended as slow. Early substitutes stay for that case, and for a third slow firm.
+
+A suspended auditor has no batches to be judged by, and a trial would cost a second of slow payments after each penalty. Its heartbeats therefore report the delays of a 25 ms timer and of a
+probe commit. A timer of 100 ms would lock to a throttle's period, and never be late. A firm under a CPU quota is timely while idle, so it still returns after each doubled penalty.
+
+## Skipping a leader
+
+Simplex's elector must be a pure function, and a node with another leader would block the honest one as an equivocator. The schedule therefore stays, and a listed leader's view is nullified at
+once, which costs 12 ms of block interval in that view. The list is ledger state, because 4 nodes that skip alone spoil a view. It replaces the local rule for distant leaders, whose probes are late.
+
+A client that hides an entry from the leader makes the others think that a proposal is owed. Proposals are evidence only while `f + 2` clients have entries waiting.
+
+## What the tail of busy hosts consists of
+
+With syncs of 1 ms, the p99 is 242 ms. Pauses of 5% at the ledger nodes alone give 359, at the auditors alone 339, and at both 406 (seed 0). A late seat costs its wait and three hops,
+about 60 ms, and two late seats of one committee cost the shorter pause, since 6 must store. About 1% of the payments meet two such events, so capping one of them does not move the p99.
+
+### The leader timeout
+
+I expected an adaptive timeout to be the largest gain. It ended a view after 30 ms plus 3 times the lateness of recent proposals, with rules for split votes and for a node's own pauses.
+
+| p99, ms | fixed timeout | adaptive |
+| --- | --- | --- |
+| busy 5% | 406, 350, 389 | 388, 363, 343 |
+| busy 10% | 421, 453, 401 | 442, 460, 453 |
+| busy 5%, uneven round trips around 100 ms | 858, 843, 849 | 883, 903, 861 |
+| stolen, with the median lateness in place of the 88th percentile (seed 0, 90 s) | 394 | 412 |
+| 3 firms killed or frozen, mean worst second of 9 runs | 1,005 | 950 |
+
+Most paused leaders resume within the time that a nullification takes. It was removed, and is in [`experiments/`](../experiments/adaptive-leader-timeout).
+
+### Substitutes
+
+| cause of waste or delay | change |
+| --- | --- |
+| A seat was late after 25 ms, although a substitute needs 3 more hops. | The wait grows by a fifth when the holder wins, shrinks when the substitute does, and decays otherwise. |
+| An early substitute ended only with a vote before the verdict. Three of 7 votes follow it, often those of the same distant or busy auditors. | A vote before the ledger's acceptance ends it too. |
+| An attestation always waited 20 ms for others. | 3 ms. |
+
+Together they take the substitutes' part of all verified shares from 6.4 to 6.6% down to 0.5% on stolen hosts, and from 1.7 to 2.0% down to 0.7 to 0.9% on healthy ones. With pauses of up to 200 ms it stays at 5%, and
+those substitutes do win. The price is that the first late seat after a noisy period waits up to 150 ms instead of 25; the stolen p99 above shows no loss.
+
+Wrong guesses:
+
+- A decay of 0.5% a block raised the healthy p99 from 313 to 337 ms. A longer wait makes fewer substitutes win, which lengthens it further. It is 1.5% now.
+- Counting only the notices that led to an attestation missed half of the useless ones, whose batch was decided first.
+- An early substitute's attestation made a useless notice look useful.
+
+## The first second of an outage
+
+With 3 firms frozen, most payments in flight have two absent holders. They wait for the liveness reports, the seals and a retry. A trace showed two causes.
+
+| change | worst second without it, ms | with both |
+| --- | --- | --- |
+| A firm that was sending entries has failed after 250 ms of silence and 3 missed heartbeats, not 250 ms after them. | 1,168, 1,129, 1,063 | 941, 1,026, 1,084 |
+| Seals and reports go to the next two leaders. After a dead leader, a forward had reached the next one too late. | 1,103, 1,073, 1,085 | |
+
+The rest is 110 ms until the deal, 400 for the detection, 100 for the seals and 300 for the retry. A shorter detection would refuse payments whenever two busy hosts pause together.
+
+## States and timers
+
+Came: one entry; the exclusions in the ledger's state; a node's sums for auditors and scores for leaders; the witness's arrival times and adaptive wait; one timer, which runs only in a suspended auditor.
+Went: the local skip of distant leaders, and the fixed wait of 25 ms. Liveness and lateness reports share their submission and their quorum.
