@@ -121,6 +121,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "screen",
     // It reports on a halted ledger too, and says so unless a quorum confirms its roster.
     "protocol status",
+    // It reports what the ledger nodes observe, also in a stall, and no fact of the ledger.
+    "diagnose",
     "web",
     "bench",
     "generate",
