@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{LatestReaudits, PaymentRecord, Problem, ProblemKind, Verdicts};
+use crate::{Finality, LatestReaudits, PaymentRecord, Problem, ProblemKind, Verdicts};
 
 /// The format version of an [`Advice`] with a certificate.
 pub const ADVICE_VERSION: u32 = 2;
@@ -75,6 +75,11 @@ pub struct AdviceReceipt {
     /// advice can have a `fail`.
     #[serde(flatten)]
     pub verdicts: Verdicts,
+    /// Credit the payment only if this is `final`. After `voidable`, repeat the request with the same
+    /// `idempotency_key`. The advice of a voided payment gets a problem in place of a receipt.
+    #[serde(default)]
+    #[schema(required)]
+    pub finality: Finality,
     /// The latest re-audit verdicts at the time of this request, which can differ from those of the first
     /// audit. Absent if there is none.
     #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]

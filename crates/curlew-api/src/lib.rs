@@ -15,6 +15,7 @@ mod reaudit;
 mod statement;
 mod totals;
 mod verdict;
+mod void;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ pub use advice::{
     COMPACT_ADVICE_VERSION,
 };
 pub use check::PaymentCheck;
-pub use curlew_rules::{DayStatus, PaymentRecord, ReauditRule, StatementRecord};
+pub use curlew_rules::{DayStatus, Finality, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
     DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,
@@ -54,6 +55,7 @@ pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};
 pub use verdict::{
     Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,
 };
+pub use void::{VoidQuery, VoidResult};
 
 /// The most payments in one request.
 pub const MAX_PAYMENT_COUNT: usize = 4096;

@@ -1,6 +1,6 @@
 //! A page of the listing as a gateway reads it from its index, before members get their names.
 
-use curlew_rules::{Currency, MemberId, Outcome, SettlementDate};
+use curlew_rules::{Currency, Finality, MemberId, Outcome, SettlementDate};
 use jiff::Timestamp;
 
 use crate::{LatestReaudits, Transaction, Verdict, Verdicts};
@@ -20,6 +20,8 @@ pub struct ListedTransaction {
     pub is_written_off: bool,
     /// Whether the pending verdicts are shown as [`Verdicts::UNKNOWN`].
     pub is_verdict_unknown: bool,
+    /// Whether the payment counts toward the daily totals.
+    pub finality: Finality,
     /// The latest re-audit verdicts.
     pub reaudits: LatestReaudits,
     /// The settlement date and the currency, if they are known.
@@ -44,6 +46,7 @@ impl ListedTransaction {
             outcome,
             is_written_off,
             is_verdict_unknown,
+            finality: Finality::Final,
             reaudits,
             terms,
             time,
@@ -69,6 +72,7 @@ impl ListedTransaction {
             member,
             policy_version,
             verdicts,
+            finality: self.finality,
             reaudits,
             settlement_date,
             currency,

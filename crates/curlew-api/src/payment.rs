@@ -1,6 +1,6 @@
 //! Submission parameters and payment states.
 
-use curlew_rules::Outcome;
+use curlew_rules::{Finality, Outcome};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -22,6 +22,8 @@ pub enum PaymentState {
         policy_version: u64,
         /// The verdicts, or `None` while they are pending.
         outcome: Option<Outcome>,
+        /// Whether the payment counts toward the daily totals.
+        finality: Finality,
     },
     /// The payment is accepted, but lost its holders before it had verdicts, and never gets any.
     WrittenOff {
@@ -29,6 +31,8 @@ pub enum PaymentState {
         position: u64,
         /// The policy version that the transaction was ordered under.
         policy_version: u64,
+        /// Whether the payment counts toward the daily totals.
+        finality: Finality,
     },
     /// The payment is accepted, and its verdicts are [`Verdicts::UNKNOWN`].
     VerdictUnknown {
@@ -36,6 +40,8 @@ pub enum PaymentState {
         position: u64,
         /// The policy version that the transaction is audited against.
         policy_version: u64,
+        /// Whether the payment counts toward the daily totals.
+        finality: Finality,
     },
 }
 
@@ -92,6 +98,17 @@ impl PaymentState {
             Self::WrittenOff { .. } => Verdicts::WRITTEN_OFF,
             Self::VerdictUnknown { .. } => Verdicts::UNKNOWN,
             _ => self.get_outcome().into(),
+        }
+    }
+
+    /// Returns the finality of an accepted payment, or of an id that a void has ended.
+    pub fn get_finality(self) -> Option<Finality> {
+        match self {
+            Self::Accepted { finality, .. }
+            | Self::WrittenOff { finality, .. }
+            | Self::VerdictUnknown { finality, .. } => Some(finality),
+            Self::Refused(RefusalReason::Voided) => Some(Finality::Voided),
+            _ => None,
         }
     }
 
@@ -156,6 +173,8 @@ pub enum RefusalReason {
     PaymentConflict,
     /// This item of an array is malformed or invalid.
     InvalidPayment,
+    /// The member has voided the `payment_id`, and no attempt was accepted. It gets no further one.
+    Voided,
 }
 
 impl RefusalReason {
@@ -165,8 +184,8 @@ impl RefusalReason {
         matches!(self, Self::PaymentConflict | Self::InvalidPayment)
     }
 
-    /// Whether a new attempt with the same content can succeed. Any other refusal of an attempt frees the
-    /// payment id.
+    /// Whether a new attempt with the same content can succeed. Any other refusal of an attempt but
+    /// [`Self::Voided`] frees the payment id.
     pub fn is_transient(self) -> bool {
         self == Self::TooFewAuditors
     }
@@ -193,6 +212,7 @@ impl RefusalReason {
             }
             Self::PaymentConflict => "their payment_id has other content",
             Self::InvalidPayment => "they are invalid",
+            Self::Voided => "their payment_id is voided",
         }
     }
 }
@@ -220,6 +240,9 @@ struct StateDocument {
     policy_version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     verdicts: Option<Verdicts>,
+    /// Whether the payment counts toward the daily totals. A payment that is refused as `voided` has it too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    finality: Option<Finality>,
 }
 
 impl From<PaymentState> for StateDocument {
@@ -230,6 +253,7 @@ impl From<PaymentState> for StateDocument {
             position: state.get_position(),
             policy_version: state.get_policy_version(),
             verdicts: state.get_position().map(|_| state.get_verdicts()),
+            finality: state.get_finality(),
         }
     }
 }
@@ -247,12 +271,20 @@ impl TryFrom<StateDocument> for PaymentState {
                 let position = document.position.ok_or("missing field `position`")?;
                 let policy_version =
                     document.policy_version.ok_or("missing field `policy_version`")?;
+                let finality = document.finality.unwrap_or_default();
                 match document.verdicts.ok_or("missing field `verdicts`")? {
-                    Verdicts::WRITTEN_OFF => Self::WrittenOff { position, policy_version },
-                    Verdicts::UNKNOWN => Self::VerdictUnknown { position, policy_version },
-                    verdicts => {
-                        Self::Accepted { position, policy_version, outcome: verdicts.to_outcome() }
+                    Verdicts::WRITTEN_OFF => {
+                        Self::WrittenOff { position, policy_version, finality }
                     }
+                    Verdicts::UNKNOWN => {
+                        Self::VerdictUnknown { position, policy_version, finality }
+                    }
+                    verdicts => Self::Accepted {
+                        position,
+                        policy_version,
+                        outcome: verdicts.to_outcome(),
+                        finality,
+                    },
                 }
             }
         })
@@ -356,12 +388,25 @@ mod tests {
         );
         let accepted =
             (well_formed.into_iter().chain([None, Some(Outcome::IllFormed)])).map(|outcome| {
-                PaymentState::Accepted { position: u64::MAX, policy_version: 2, outcome }
+                PaymentState::Accepted {
+                    position: u64::MAX,
+                    policy_version: 2,
+                    outcome,
+                    finality: Finality::Voided,
+                }
             });
         let refused =
             [RefusalReason::TooFewAuditors, RefusalReason::PolicyChanged, RefusalReason::DayClosed];
-        let written_off = PaymentState::WrittenOff { position: 1, policy_version: 2 };
-        let unknown = PaymentState::VerdictUnknown { position: 1, policy_version: 2 };
+        let written_off = PaymentState::WrittenOff {
+            position: 1,
+            policy_version: 2,
+            finality: Finality::Voidable,
+        };
+        let unknown = PaymentState::VerdictUnknown {
+            position: 1,
+            policy_version: 2,
+            finality: Finality::Voidable,
+        };
         for state in accepted
             .chain([PaymentState::Pending, written_off, unknown])
             .chain(refused.map(PaymentState::Refused))

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use curlew_rules::Finality;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -39,6 +40,7 @@ problem_kinds! {
     NotAccepted = ("/problems/not-accepted", 409, "The transaction is not accepted"),
     VerdictPending = ("/problems/verdict-pending", 409, "The verdict is pending"),
     WrittenOff = ("/problems/written-off", 409, "The transaction is written off"),
+    PaymentVoided = ("/problems/payment-voided", 409, "The payment is voided"),
     AdviceReplayed = ("/problems/advice-replayed", 409, "The advice was presented before"),
     AdviceLogIncomplete = ("/problems/advice-log-incomplete", 409, "The advice may be a replay"),
     DayClosed = ("/problems/day-closed", 409, "The settlement date is closed"),
@@ -72,6 +74,9 @@ pub struct Problem {
     /// The field or query parameter that caused the problem.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
+    /// `voided` in the problem of a voided payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub finality: Option<Finality>,
 }
 
 impl Problem {
@@ -92,7 +97,16 @@ impl Problem {
     /// Creates a problem with the status code and title of `kind`.
     pub fn new(kind: ProblemKind, detail: impl Into<String>) -> Self {
         let (status, title) = kind.get_status_and_title();
-        Self { kind, status, title: title.into(), detail: detail.into(), index: None, field: None }
+        let finality = (kind == ProblemKind::PaymentVoided).then_some(Finality::Voided);
+        Self {
+            kind,
+            status,
+            title: title.into(),
+            detail: detail.into(),
+            index: None,
+            field: None,
+            finality,
+        }
     }
 
     /// Names the payment that caused the problem.

@@ -1,6 +1,6 @@
 //! Verdicts and their listing in ledger order.
 
-use curlew_rules::{Currency, MemberId, Outcome, SettlementDate};
+use curlew_rules::{Currency, Finality, MemberId, Outcome, SettlementDate};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -97,6 +97,10 @@ pub struct Transaction {
     pub policy_version: u64,
     /// The results of the rules under `policy_version`.
     pub verdicts: Verdicts,
+    /// Whether the payment counts toward the daily totals, at the time of the read.
+    #[serde(default)]
+    #[schema(required)]
+    pub finality: Finality,
     /// The latest re-audit verdicts, which can differ from `verdicts`. Absent if there is none.
     #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]
     pub reaudits: LatestReaudits,

@@ -40,7 +40,7 @@ impl DecodedBlock {
         let (mut batches, mut submissions) = (Vec::new(), BTreeSet::new());
         for event in &result.events {
             let Event::Ordered(batch) = event else { continue };
-            submissions.extend(batch.parts.iter().map(|part| part.entry_index));
+            submissions.extend(batch.parts.iter().map(|part| part.entry_index()));
             let records = extract_records(batch, &entries);
             let ordered = records.map(|records| OrderedBatch { batch: batch.clone(), records });
             batches.extend(ordered.map(Arc::new));

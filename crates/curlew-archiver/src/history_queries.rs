@@ -62,7 +62,7 @@ fn select_positions(
     let (range, mut positions, mut first_height) = (query.range(), Vec::new(), None);
     for batch in replay.index().scan_batches(range.start) {
         let batch = batch?;
-        if !batch.is_settled() {
+        if !batch.has_all_verdicts() {
             break;
         }
         let unselected = match query.filter {

@@ -32,6 +32,7 @@ mod statements;
 mod submission;
 mod transport;
 mod verdict_stream;
+mod voids;
 
 pub use client::Client;
 pub use config::ClientConfig;

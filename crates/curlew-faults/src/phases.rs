@@ -85,8 +85,12 @@ mod tests {
 
     #[test]
     fn latency_counts_by_due_time_and_gap_by_arrival() {
-        let accepted =
-            PaymentState::Accepted { position: 0, policy_version: 1, outcome: Some(Outcome::PASS) };
+        let accepted = PaymentState::Accepted {
+            position: 0,
+            policy_version: 1,
+            outcome: Some(Outcome::PASS),
+            finality: Default::default(),
+        };
         let payments = [
             (900, accepted, 1100),
             (1000, accepted, 1200),

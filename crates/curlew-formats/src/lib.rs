@@ -24,7 +24,7 @@ pub use balances::{
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
-pub use payment_ids::read_payment_ids;
+pub use payment_ids::{PaymentKey, read_payment_ids, read_payment_keys};
 pub use payments::{
     ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, LocatedPayment, PAYMENT_COLUMNS, PaymentOptions,
     PaymentOrigin, PaymentReader, PaymentWriter, REFERENCES_COLUMN, format_former_fields,

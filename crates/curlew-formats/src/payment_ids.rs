@@ -1,10 +1,12 @@
-//! Lists with one payment id in each line.
+//! Lists with one payment id in each line, and tables of members and payment ids.
 
 use std::io::{self, BufRead, Read};
 
+use curlew_rules::{check_payment_id, is_rounded_number};
+
 use crate::InputError;
 use crate::source::{NOT_UTF8, Source};
-use crate::table::unescape_spreadsheet_text;
+use crate::table::{Header, ROUNDED_NUMBER, Table, unescape_spreadsheet_text};
 
 /// Returns the id of each line of `reader` that is not blank, with its padding.
 pub fn read_payment_ids<'a>(
@@ -18,6 +20,38 @@ pub fn read_payment_ids<'a>(
         }
         Err(error) => vec![Err(error)],
     }))
+}
+
+/// A row of a table with the columns `member` and `payment_id`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PaymentKey {
+    /// Its line in the file, from 1.
+    pub line: u64,
+    /// The name of the sending member.
+    pub member: String,
+    /// An id that a new payment can have.
+    pub payment_id: String,
+}
+
+/// Returns the rows of a table that has the columns `member` and `payment_id`. It ignores other columns.
+pub fn read_payment_keys(reader: impl Read + Send) -> Result<Vec<PaymentKey>, InputError> {
+    const COLUMNS: [&str; 2] = ["member", "payment_id"];
+    let source = Source::decode_text(reader)?;
+    let header = Header::find(&source, &COLUMNS)?;
+    let indices = header.get_indices(COLUMNS)?;
+    let (mut table, mut keys) = (Table::new(source, header)?, Vec::new());
+    while let Some(key) = table.read_row(|row| {
+        let [member, payment_id] =
+            indices.map(|index| unescape_spreadsheet_text(row.get(index)).to_owned());
+        if is_rounded_number(&payment_id) {
+            return Err(InputError::new(ROUNDED_NUMBER).with_field("payment_id"));
+        }
+        check_payment_id(&payment_id).map_err(InputError::new)?;
+        Ok(PaymentKey { line: row.line, member, payment_id })
+    })? {
+        keys.push(key);
+    }
+    Ok(keys)
 }
 
 /// Removes the quotes and the apostrophe that CSV output adds to an id.

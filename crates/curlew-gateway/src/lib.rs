@@ -38,11 +38,12 @@ use bytes::Bytes;
 use curlew_follower::pacing::Now;
 use curlew_follower::recency::ReadBarrier;
 use curlew_indexer::index::Index;
-use curlew_messages::entry::Tag;
+use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::relay::TunnelEvent;
 use curlew_messages::shards::ReplicaId;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::void::{VoidRequest, VoidTerms};
+use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_timers::TimerTable;
 
@@ -90,6 +91,8 @@ enum Timer {
     Totals,
     /// The next submission of queued payments.
     Submission,
+    /// The next entry of voids.
+    Voids,
     /// The signature check of the queued votes.
     Votes,
     /// The next round of updates for the clients.
@@ -147,6 +150,12 @@ impl Gateway {
     /// Sets the class in this process's configuration. The member's other processes pad to at least that one.
     pub fn with_size_class(mut self, size_class: curlew_rules::SizeClass) -> Self {
         self.replicas.size_class = size_class;
+        self
+    }
+
+    /// Sets the terms of every payment that this process submits.
+    pub fn with_void_terms(mut self, terms: VoidTerms) -> Self {
+        self.submissions.payments.pipeline.void_terms = terms;
         self
     }
 
@@ -278,6 +287,7 @@ impl Gateway {
             self.send_claim(now_ms);
         }
         self.submissions.start_submissions(now, &self.ledger, &mut self.outbox);
+        self.send_voids(now_ms);
         if self.submissions.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
             self.submissions.count_queued_votes(now_ms, &mut self.ledger);
         }
@@ -309,6 +319,7 @@ impl Gateway {
         timers.set(Timer::Block, ledger.follower.poll_block_timeout());
         timers.set(Timer::Totals, totals.get_due_time());
         timers.set(Timer::Submission, submissions.get_submission_due_time(ledger));
+        timers.set(Timer::Voids, submissions.voids.get_due_time());
         timers.set(Timer::Votes, submissions.get_vote_due_time());
         timers.set(Timer::Publication, submissions.get_publication_due_time());
     }
@@ -361,6 +372,9 @@ impl Gateway {
                 .look_up_payment(id_tag)?
                 .map_err(Rejection::NotReady)
                 .and_then(Response::from_lookup),
+            Request::VoidPayments(id_tags) if is_sole => {
+                self.admitter().void_payments(now_ms, &id_tags)?.map(Response::Voided)
+            }
             Request::Synchronize if is_sole => Ok(Response::Synchronized),
             request => {
                 self.replica_context().coordinate_request(now_ms, id, request);
@@ -415,6 +429,13 @@ impl Gateway {
     fn send_claim(&mut self, now_ms: u64) {
         let plan_takeover = |ledger: &_| self.replicas.plan_takeover(now_ms, ledger);
         self.ledger.send_claim(now_ms, &*self.keys.current, plan_takeover, &mut self.outbox);
+    }
+
+    fn send_voids(&mut self, now_ms: u64) {
+        let Some(batches) = self.submissions.voids.poll_batches(now_ms) else { return };
+        let body = EntryBody::Void(VoidRequest { member: self.ledger.member, batches });
+        let entry = codec::encode(&body.sign(&self.ledger.network, &*self.keys.current));
+        self.ledger.follower.broadcast_entry(now_ms, &entry, &mut self.outbox);
     }
 
     fn reader(&self) -> Reader<'_> {

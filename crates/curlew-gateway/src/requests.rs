@@ -26,6 +26,8 @@ pub enum Request {
     SubmitStatements(Vec<BalanceStatement>, u64),
     /// Looks up the payment with this id tag.
     FindPayment(Tag),
+    /// Advances the voids of the payments with these id tags. Repeat it until each is voided or final.
+    VoidPayments(Vec<Tag>),
     /// Makes the states in later admissions at least those that any of the member's processes has
     /// reported so far. Without it, an admission can have an outdated [`PaymentState::Pending`].
     Synchronize,
@@ -63,6 +65,8 @@ pub enum Response {
     Admitted(Admission),
     /// Of [`Request::FindPayment`].
     Found(Option<PaymentState>),
+    /// Of [`Request::VoidPayments`]. The verdicts in these states may be outdated.
+    Voided(Vec<PaymentState>),
     /// Of [`Request::Synchronize`].
     Synchronized,
     /// Of [`Request::AcceptAdvice`].

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage};
+use curlew_api::{Finality, PaymentState, PaymentStatus, Transaction, VerdictPage};
 use curlew_messages::certificate::{Claims, FinalVerdict, TransactionCertificate};
 use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{
@@ -46,6 +46,7 @@ impl Interval {
 pub(crate) struct PaymentHistory<'a> {
     pub submissions: Vec<(Interval, &'a PaymentRecord)>,
     pub states: Vec<(Interval, Option<PaymentState>)>,
+    pub void_results: Vec<PaymentState>,
 }
 
 impl PaymentHistory<'_> {
@@ -86,6 +87,8 @@ pub(crate) struct Facts<'a> {
     /// By position; no list is empty.
     pub observations: BTreeMap<u64, Vec<Observation<'a>>>,
     pub listings: Vec<Listing<'a>>,
+    /// By position, each finality that an honest gateway or a certificate has stated.
+    pub finalities: BTreeMap<u64, Vec<Finality>>,
     /// With the gateway and the requested position.
     pub certificates: Vec<(&'a str, u64, &'a TransactionCertificate)>,
     /// With the revision.
@@ -127,6 +130,7 @@ impl<'a> Facts<'a> {
             payments: BTreeMap::new(),
             observations: BTreeMap::new(),
             listings: Vec::new(),
+            finalities: BTreeMap::new(),
             certificates: Vec::new(),
             accepted_statements: Vec::new(),
             maintenance_events: Vec::new(),
@@ -168,6 +172,15 @@ impl<'a> Facts<'a> {
         payments.collect()
     }
 
+    /// Returns those of `payments` that count toward the totals.
+    pub fn remove_voided_payments(&self, mut payments: AcceptedPayments) -> AcceptedPayments {
+        let is_voided = |position: &u64| {
+            self.finalities.get(position).is_some_and(|it| it.contains(&Finality::Voided))
+        };
+        payments.retain(|position, _| !is_voided(position));
+        payments
+    }
+
     fn add_record(&mut self, record: &'a Record) -> Result<(), HistoryError> {
         let time = get_interval(record);
         match &record.event {
@@ -188,14 +201,21 @@ impl<'a> Facts<'a> {
                 self.payments.entry((member, payment_id)).or_default().states.push((time, *state));
                 if let Some(
                     state @ (PaymentState::Accepted { position, policy_version, .. }
-                    | PaymentState::WrittenOff { position, policy_version }
-                    | PaymentState::VerdictUnknown { position, policy_version }),
+                    | PaymentState::WrittenOff { position, policy_version, .. }
+                    | PaymentState::VerdictUnknown { position, policy_version, .. }),
                 ) = *state
                 {
                     let outcome = state.get_outcome();
                     let observation =
                         Observation { time, gateway: member, member, policy_version, outcome };
                     self.add_observation(position, observation);
+                    self.add_finality(member, position, state.get_finality());
+                }
+            }
+            Event::Void { member, payment_id, state } => {
+                self.payments.entry((member, payment_id)).or_default().void_results.push(*state);
+                if let Some(position) = state.get_position() {
+                    self.add_finality(member, position, state.get_finality());
                 }
             }
             Event::Listing { gateway, .. } if self.is_byzantine(gateway) => {}
@@ -231,6 +251,7 @@ impl<'a> Facts<'a> {
                 let observation =
                     Observation { time, gateway: "", member, policy_version, outcome };
                 self.add_observation(position, observation);
+                self.add_finality("", position, claims.finality);
             }
         }
         self.end_ms = self.end_ms.max(time.start_ms);
@@ -240,10 +261,18 @@ impl<'a> Facts<'a> {
     fn add_transaction(&mut self, time: Interval, gateway: &'a str, transaction: &'a Transaction) {
         let &Transaction { position, ref member, policy_version, verdicts, .. } = transaction;
         let outcome = verdicts.to_outcome();
+        self.add_finality(gateway, position, Some(transaction.finality));
         self.add_observation(
             position,
             Observation { time, gateway, member, policy_version, outcome },
         );
+    }
+
+    fn add_finality(&mut self, gateway: &str, position: u64, finality: Option<Finality>) {
+        if !self.is_byzantine(gateway) {
+            let known = self.finalities.entry(position).or_default();
+            known.extend(finality.filter(|it| !known.contains(it)));
+        }
     }
 
     fn add_observation(&mut self, position: u64, observation: Observation<'a>) {

@@ -13,6 +13,7 @@ mod record;
 mod repairs;
 mod timeliness;
 mod verdicts;
+mod voids;
 
 use std::fmt;
 
@@ -41,6 +42,8 @@ pub enum Promise {
     AcceptedOnce,
     /// A refused payment is not accepted unless it is submitted again.
     RefusalIsFinal,
+    /// No payment is both voided and final, and a voided id is never accepted afterwards.
+    OneFinality,
     /// A listing is in ledger order and omits no accepted transaction.
     CompleteListings,
     /// A certificate verifies offline and is for the requested position.
@@ -83,6 +86,10 @@ pub struct Report {
     pub evaluated_count: usize,
     /// Payments seen as refused at some time.
     pub refused_count: usize,
+    /// The accepted payments that are voided.
+    pub voided_count: usize,
+    /// The payment ids that a void has ended without an accepted payment.
+    pub ended_id_count: usize,
     /// Pages checked.
     pub listing_count: usize,
     /// Certificates checked.
@@ -127,14 +134,16 @@ pub fn check_history(records: &[Record]) -> Result<Report, HistoryError> {
     let facts = Facts::collect(records)?;
     let mut report = Report::default();
     payments::check_states(&facts, &mut report);
+    voids::check_finality(&facts, &mut report);
     payments::check_unclaimed_transactions(&facts, &mut report);
     verdicts::check_agreement(&facts, &mut report);
     verdicts::check_outcomes(&facts, &mut report);
     verdicts::check_certificates(&facts, &mut report);
     let payments = facts.list_accepted_payments();
-    days::check_daily_verdicts(&facts, &payments, &mut report);
+    let counted = facts.remove_voided_payments(payments.clone());
+    days::check_daily_verdicts(&facts, &counted, &mut report);
     days::check_late_submissions(&facts, &mut report);
-    days::check_exposure_deadlines(&facts, &payments, &mut report);
+    days::check_exposure_deadlines(&facts, &counted, &mut report);
     reaudits::check_reaudits(&facts, &payments, &mut report);
     repairs::check_holder_counts(&facts, &mut report);
     listings::check_listings(&facts, &mut report);

@@ -62,6 +62,15 @@ pub enum Event {
         /// `None` if the gateway does not know the payment.
         state: Option<PaymentState>,
     },
+    /// The result of a void. Its verdicts may be outdated.
+    Void {
+        /// The sending member.
+        member: String,
+        /// The payment.
+        payment_id: String,
+        /// The state, which is voided or final.
+        state: PaymentState,
+    },
     /// A page of the listing of all members.
     Listing {
         /// The member whose gateway answered. An empty page may name the process instead, such as `m01-g2`.

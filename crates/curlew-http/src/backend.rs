@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_api::{
-    AdviceVerificationQuery, DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview,
-    Page, PaymentState, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
+    AdviceVerificationQuery, DayReport, ExposurePage, Finality, LatestReaudits, ListingFilter,
+    Overview, Page, PaymentState, PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule,
     ReauditSummary, Revision, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
@@ -49,6 +49,8 @@ pub struct VerifiedAdvice {
     pub policy_version: u64,
     /// Its verdicts.
     pub outcome: Outcome,
+    /// Never [`Finality::Voided`].
+    pub finality: Finality,
     /// Its latest re-audit verdicts.
     pub reaudits: LatestReaudits,
     /// Whether the opening binds the `payment_id`.
@@ -106,6 +108,9 @@ pub enum BackendError {
     /// The transaction is accepted but never gets a verdict (409).
     #[error("the transaction lost its holders and was written off without a verdict")]
     WrittenOff,
+    /// The payment of a valid advice is voided (409).
+    #[error("the advice is valid, but its payment is voided and is in no total; do not credit it")]
+    Voided,
     /// The date is not cut off, or its checkpoints are running.
     #[error("the totals of {0} are not fixed yet; that follows the day's cut-off")]
     TotalsNotFixed(SettlementDate),
@@ -227,6 +232,13 @@ pub trait GatewayBackend: Send + Sync + 'static {
         payment_ids: &[String],
     ) -> impl Future<Output = ItemResults<(PaymentState, LatestReaudits)>> + Send;
 
+    /// Advances the void of each of this member's `payment_ids` by one step, and returns its state. Until that
+    /// is voided or final, the call must be repeated. The verdicts in a state may be outdated.
+    fn void_payments(
+        &self,
+        payment_ids: &[String],
+    ) -> impl Future<Output = Result<Vec<PaymentState>, BackendError>> + Send;
+
     /// Lists up to `limit` (1 to 10,000) accepted transactions that `filter` selects from position
     /// `from`, and stops before the first position whose acceptance is undecided.
     fn list_transactions(
@@ -321,7 +333,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// names, and that its verdicts are right. No other party learns a position.
     ///
     /// An item fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending`, `WrittenOff`,
-    /// `UnboundAdvice`, `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
+    /// `Voided`, `UnboundAdvice`, `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
     fn verify_advices(
         &self,
         advices: Vec<(Payment, AdviceProof)>,

@@ -136,6 +136,7 @@ impl From<BackendError> for ApiError {
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::WrittenOff => describe(ProblemKind::WrittenOff),
+            BackendError::Voided => describe(ProblemKind::PaymentVoided),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),
             BackendError::UnboundAdvice => {
                 describe(ProblemKind::AdviceUnbound).with_field("opening")

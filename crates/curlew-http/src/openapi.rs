@@ -3,7 +3,7 @@
 use axum::Json;
 use curlew_api::{
     Advice, AdviceReceipt, ItemOutcome, PaymentCheck, PaymentLookup, PaymentRecord, PaymentResult,
-    Problem, StatementCheck, StatementRecord, StatementResult,
+    Problem, StatementCheck, StatementRecord, StatementResult, VoidResult,
 };
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -12,7 +12,7 @@ use utoipa::{OpenApi, ToSchema};
 
 use crate::monitoring;
 use crate::routes::{
-    advice, check, days, network, overview, payments, reaudits, statements, totals, verdicts,
+    advice, check, days, network, overview, payments, reaudits, statements, totals, verdicts, voids,
 };
 
 #[derive(OpenApi)]
@@ -26,6 +26,7 @@ use crate::routes::{
         payments::get_payment,
         payments::look_up_payments,
         check::check_payments,
+        voids::void_payments,
         verdicts::list_verdicts,
         verdicts::stream_verdicts,
         verdicts::get_certificate,
@@ -124,6 +125,7 @@ macro_rules! define_outcome_schema {
 
 define_outcome_schema!(PaymentCheckOutcome, PaymentCheck);
 define_outcome_schema!(PaymentLookupOutcome, PaymentLookup);
+define_outcome_schema!(VoidOutcome, VoidResult);
 define_outcome_schema!(AdviceOutcome, Advice);
 define_outcome_schema!(AdviceReceiptOutcome, AdviceReceipt);
 
@@ -131,6 +133,11 @@ define_outcome_schema!(AdviceReceiptOutcome, AdviceReceipt);
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "only the schema is used")]
 pub(crate) struct PaymentLookups(Vec<PaymentLookupOutcome>);
+
+/// The outcomes in the order of the request.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub(crate) struct VoidResults(Vec<VoidOutcome>);
 
 /// One check for one payment, or the outcomes in the order of the request.
 #[derive(serde::Serialize, ToSchema)]

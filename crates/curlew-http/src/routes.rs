@@ -13,6 +13,7 @@ pub(crate) mod statements;
 pub(crate) mod totals;
 mod verdict_stream;
 pub(crate) mod verdicts;
+pub(crate) mod voids;
 
 use std::sync::Arc;
 
@@ -54,6 +55,7 @@ pub(crate) fn build_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
         .route("/v1/payments", post(payments::submit_payments))
         .route("/v1/payments/check", post(check::check_payments))
         .route("/v1/payments/lookup", post(payments::look_up_payments))
+        .route("/v1/payments/void", post(voids::void_payments))
         .route("/v1/verdicts/stream", get(verdicts::stream_verdicts))
         .route("/v1/viewer-tokens", post(overview::create_viewer_token))
         .route("/v1/statements", post(statements::submit_statements))

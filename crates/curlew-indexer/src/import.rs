@@ -205,7 +205,7 @@ impl Import {
                 .entry(first_position)
                 .or_insert((id, batch.transactions));
             if let Some(result) = &batch.result {
-                rows.extend(self.build_deferred_rows(first_position, &result.barred)?);
+                rows.extend(self.build_deferred_rows(first_position, &result.exclusions.barred)?);
             }
             // The log has no draw. A query that needs one reads the batch from its segment.
             let (suspended, beacon) = (Vec::new(), Digest([0; _]));
@@ -258,7 +258,7 @@ impl Import {
         let mut rows = Vec::new();
         for batch in &summary.unsettled_batches {
             rows.push(batch.to_row());
-            rows.extend(self.build_deferred_rows(batch.first_position, &batch.barred)?);
+            rows.extend(self.build_deferred_rows(batch.first_position, &batch.exclusions.barred)?);
         }
         rows.extend([cursor.to_row(), coverage.to_row()]);
         self.index.write(rows)

@@ -14,6 +14,7 @@ use curlew_messages::maintenance::day::{Calendar, WallTime};
 use curlew_messages::maintenance::reaudit::Recording;
 use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
+use curlew_messages::void::Exclusions;
 use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{BarReason, MemberId};
 use curlew_segments::TaggedTransaction;
@@ -39,6 +40,8 @@ pub struct IndexWriter {
     /// The position in the ledger up to which events are applied.
     pub cursor: Cursor,
     cache: BTreeMap<u64, BatchRecord>,
+    /// The records that have left `cache`, and that voids can still change.
+    voidable_records: BTreeMap<u64, BatchRecord>,
     changed_batches: BTreeSet<u64>,
     unwritten_rows: Vec<Row>,
     /// The time of the current block, and the terms of its remaining batches.
@@ -54,6 +57,7 @@ impl IndexWriter {
             cursor: index.get_cursor()?,
             index,
             cache,
+            voidable_records: BTreeMap::new(),
             changed_batches,
             unwritten_rows,
             annotation,
@@ -166,9 +170,18 @@ impl IndexWriter {
             | Event::WrittenOff { batch, .. }
             | Event::Barred { batch, .. } => batch,
             Event::Settled { batch } => {
-                let record =
-                    self.cache.remove(&batch).filter(|_| self.changed_batches.remove(&batch));
-                self.unwritten_rows.extend(record.as_ref().map(BatchRecord::to_row));
+                self.release_batch(batch);
+                return Ok(None);
+            }
+            Event::Voided { batch, indices } => {
+                self.modify_voids(batch, |record| record.exclusions.voids.voided |= indices)?;
+                return Ok(None);
+            }
+            Event::VoidWindowEnded { batch, voided } => {
+                self.modify_voids(batch, |record| {
+                    record.exclusions.voids.end_window(voided);
+                    record.add_height(header.height);
+                })?;
                 return Ok(None);
             }
             Event::FalseVote { auditor, .. } => {
@@ -191,9 +204,7 @@ impl IndexWriter {
             }
         };
         let record = self.modify_batch(batch)?;
-        if record.heights.last() != Some(&header.height) {
-            record.heights.push(header.height);
-        }
+        record.add_height(header.height);
         let accepted = event.get_acceptance().map(|(_, acceptance)| acceptance.indices);
         let mut indices = accepted.unwrap_or_default() - record.accepted;
         record.accepted |= indices;
@@ -202,7 +213,9 @@ impl IndexWriter {
                 (record.is_closed, record.missing) = (true, missing.clone());
                 indices |= (0..record.size).collect::<IndexSet>() - record.accepted;
             }
-            &Event::Barred { reason, indices, .. } => record.barred.push((reason, indices)),
+            &Event::Barred { reason, indices, .. } => {
+                record.exclusions.barred.push((reason, indices))
+            }
             Event::Voted { verdicts, .. } => indices = record.verdicts.merge(verdicts),
             &Event::WrittenOff { indices: lost, .. } => {
                 // A verdict that the gateway has served stays final.
@@ -212,6 +225,33 @@ impl IndexWriter {
             _ => {}
         }
         Ok(Some(self.summarize_change(batch, indices)))
+    }
+
+    /// Removes `batch`, which has all its verdicts, from the cache.
+    fn release_batch(&mut self, batch: u64) {
+        let Some(record) = self.cache.remove(&batch) else { return };
+        if self.changed_batches.remove(&batch) {
+            self.unwritten_rows.push(record.to_row());
+        }
+        // The index lacks an unwritten row, and a void can follow in the same block.
+        if record.exclusions.voids.terms.voidable {
+            self.voidable_records.insert(batch, record);
+        }
+    }
+
+    fn modify_voids(
+        &mut self,
+        batch: u64,
+        modify: impl FnOnce(&mut BatchRecord),
+    ) -> io::Result<()> {
+        let was_cached = self.cache.contains_key(&batch);
+        let record = self.modify_batch(batch)?;
+        modify(record);
+        // A cached batch can have counted verdicts that the ledger has yet to record and settle.
+        if record.has_all_verdicts() && !was_cached {
+            self.release_batch(batch);
+        }
+        Ok(())
     }
 
     /// Prepares the unsettled `batch` for [`Self::add_acceptances`] and [`Self::add_verdicts`], which otherwise
@@ -283,7 +323,11 @@ impl IndexWriter {
 
     /// Caches the written records of unsettled `batches`.
     pub(crate) fn load_batches(&mut self, batches: Vec<BatchRecord>) {
-        self.cache.extend(batches.into_iter().map(|batch| (batch.first_position, batch)));
+        for batch in batches {
+            let records =
+                if batch.has_all_verdicts() { &mut self.voidable_records } else { &mut self.cache };
+            records.insert(batch.first_position, batch);
+        }
     }
 
     /// Returns the batches that were loaded or changed since the opening, and are not closed.
@@ -341,7 +385,10 @@ impl IndexWriter {
     pub(crate) fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
         let record = match self.cache.entry(batch) {
             Entry::Occupied(cached) => cached.into_mut(),
-            Entry::Vacant(vacant) => vacant.insert(load_batch(&self.index, batch)?),
+            Entry::Vacant(vacant) => match self.voidable_records.remove(&batch) {
+                Some(record) => vacant.insert(record),
+                None => vacant.insert(load_batch(&self.index, batch)?),
+            },
         };
         self.changed_batches.insert(batch);
         Ok(record)
@@ -392,9 +439,12 @@ fn create_record(
         heights: Vec::new(),
         is_from_segment: false,
         statements: batch.statements,
-        barred: Vec::from_iter(
-            (!batch.barred.is_empty()).then_some((BarReason::DayClosed, batch.barred)),
-        ),
+        exclusions: Exclusions {
+            barred: Vec::from_iter(
+                (!batch.barred.is_empty()).then_some((BarReason::DayClosed, batch.barred)),
+            ),
+            voids: batch.void_terms().into(),
+        },
         accepted: IndexSet::default(),
         is_closed: false,
         missing: Vec::new(),

@@ -143,6 +143,7 @@ fn describe_payment(batch: &BatchRecord, position: u64) -> Option<ListedTransact
     state.get_position().filter(|_| !batch.is_statement(position))?;
     Some(ListedTransaction {
         is_written_off: matches!(state, PaymentState::WrittenOff { .. }),
+        finality: state.get_finality()?,
         terms: batch.terms.get((position - batch.first_position) as usize),
         time: batch.time.and_then(convert_time),
         ..ListedTransaction::new(position, batch.member, batch.policy_version, state.get_outcome())

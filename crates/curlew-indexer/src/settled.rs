@@ -1,12 +1,18 @@
 //! Converts between the index's record of a batch and what a segment keeps of it.
 
 use curlew_messages::segment::{BatchResult, Floor, OrderingBlock, SettledBatch};
+use curlew_messages::void::{BatchVoids, Exclusions};
 
 use crate::index::BatchRecord;
 
 impl BatchRecord {
     /// Whether no later event changes the batch.
     pub fn is_settled(&self) -> bool {
+        self.has_all_verdicts() && !self.exclusions.voids.terms.voidable
+    }
+
+    /// Whether only voids can change the batch.
+    pub fn has_all_verdicts(&self) -> bool {
         self.is_closed && (self.accepted - self.verdicts.indices() - self.written_off).is_empty()
     }
 
@@ -18,6 +24,9 @@ impl BatchRecord {
     /// Returns what a segment keeps of the batch, if it is settled.
     pub fn to_settled(&self) -> Option<SettledBatch> {
         let &Self { policy_version, roster_version, beacon, statements, accepted, .. } = self;
+        // Without its terms, a batch without a failure keeps the shortest encoding.
+        let voided = self.exclusions.voids.list_voided(&self.verdicts) - statements;
+        let voids = BatchVoids { voided, ..BatchVoids::default() };
         self.is_settled().then(|| SettledBatch {
             first_position: self.first_position,
             size: self.size as u16,
@@ -33,7 +42,7 @@ impl BatchRecord {
             lane: self.lane,
             result: BatchResult {
                 statements,
-                barred: self.barred.clone(),
+                exclusions: Exclusions { barred: self.exclusions.barred.clone(), voids },
                 accepted,
                 missing: self.missing.clone(),
                 verdicts: self.verdicts,
@@ -62,7 +71,7 @@ impl From<SettledBatch> for BatchRecord {
             heights: vec![block.height],
             is_from_segment: true,
             statements: result.statements,
-            barred: result.barred,
+            exclusions: result.exclusions,
             accepted: result.accepted,
             is_closed: true,
             missing: result.missing,

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use curlew_api::{DayStatus, PaymentState, StaleDay};
 use curlew_messages::maintenance::day::{Calendar, Phase};
-use curlew_rules::{Account, Outcome, SettlementDate};
+use curlew_rules::{Account, Finality, Outcome, SettlementDate};
 
 use crate::index::{BatchRecord, Index};
 use crate::listing::{ArchivedTerms, merge_ranges};
@@ -187,7 +187,8 @@ fn may_count(batch: &BatchRecord, position: u64) -> bool {
     let index = (position - batch.first_position) as usize;
     let state = batch.get_state(position);
     !batch.is_statement(position)
-        && !batch.barred.iter().any(|(_, indices)| indices.contains(index))
+        && !batch.exclusions.barred.iter().any(|(_, indices)| indices.contains(index))
         && !matches!(state, PaymentState::Refused(_))
         && state.get_outcome() != Some(Outcome::IllFormed)
+        && state.get_finality() != Some(Finality::Voided)
 }

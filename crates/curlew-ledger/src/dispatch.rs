@@ -8,12 +8,14 @@ use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use curlew_messages::lateness::SlowNodes;
 use curlew_messages::liveness::LivenessReport;
 use curlew_messages::maintenance::Proposal;
+use curlew_messages::void::VoidTerms;
 use curlew_messages::witness::Seal;
 
 use crate::Ledger;
 use crate::maintenance::MaintenanceEntries;
 use crate::parallel::map_items;
 use crate::reports::ReportedBatches;
+use crate::voids::VoidEventCounts;
 
 /// The entries whose signatures are verified together. A larger batch saves little more.
 const SIGNATURE_BATCH_SIZE: usize = 128;
@@ -23,7 +25,8 @@ const SIGNATURE_BATCH_SIZE: usize = 128;
 pub(crate) struct DispatchedEntries {
     pub(crate) events: Vec<Event>,
     /// Each with the index of its entry.
-    pub(crate) submissions: Vec<(u32, Submission)>,
+    pub(crate) submissions: Vec<(u32, Submission, VoidTerms)>,
+    void_event_counts: VoidEventCounts,
     pub(crate) liveness_reports: Vec<LivenessReport>,
     pub(crate) lateness_reports: Vec<LivenessReport<SlowNodes>>,
     pub(crate) activations: Vec<(u8, Activation)>,
@@ -76,7 +79,15 @@ impl Ledger {
         let (state, network, protocol) = (&mut self.state, &self.network, self.network.protocol());
         match body {
             EntryBody::ShardClaim(claim) => events.extend(state.apply_claim(claim)),
-            EntryBody::Submission(submission) => output.submissions.push((entry_index, submission)),
+            EntryBody::Submission(submission) => {
+                output.submissions.push((entry_index, submission, VoidTerms::default()))
+            }
+            EntryBody::SubmissionWithTerms(submission, terms) => {
+                output.submissions.push((entry_index, submission, terms))
+            }
+            EntryBody::Void(request) => {
+                state.voids.apply_request(request, &mut output.void_event_counts, events)
+            }
             EntryBody::Report(report) => self.apply_report(&report, reported),
             EntryBody::RelayedVote(signed) => self.apply_relayed_vote(&signed, reported),
             EntryBody::SubstituteReport(report) => self.apply_attestations(&report, reported),

@@ -52,6 +52,8 @@ impl Ledger {
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
         self.advance_maintenance(entries.maintenance, &mut events);
+        // No later event of the block names a batch, so an index can release its record at once.
+        self.state.end_void_windows(&mut events);
         let State { segments, maintenance, suspensions, now, .. } = &mut self.state;
         suspensions.advance_slowness(&self.network, entries.lateness_reports, *now);
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));

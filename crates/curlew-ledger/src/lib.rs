@@ -35,6 +35,7 @@ mod snapshot;
 mod suspension;
 mod tally;
 mod verifications;
+mod voids;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,6 +66,7 @@ use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
 use self::segments::Segments;
 use self::suspension::Suspensions;
+use self::voids::Voids;
 use crate::maintenance::Maintenance;
 
 /// A finalized block.
@@ -103,6 +105,8 @@ struct State {
     segments: Segments,
     #[serde(with = "curlew_messages::codec::since_v3")]
     share_counts: ShareCounts,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    voids: Voids,
     #[cfg(feature = "next-protocol")]
     #[serde(with = "curlew_messages::codec::since_v5")]
     batch_count: u64,
@@ -148,6 +152,7 @@ impl Ledger {
             outdated_epoch: 0,
             segments: Segments::default(),
             share_counts: ShareCounts::default(),
+            voids: Voids::default(),
             #[cfg(feature = "next-protocol")]
             batch_count: 0,
         };
@@ -185,7 +190,9 @@ impl Ledger {
 
     /// Whether the state changes with time alone, so that blocks are needed even without entries.
     pub fn has_pending_deadline(&self) -> bool {
-        !self.state.unclosed.is_empty() || self.state.maintenance.has_pending_deadline()
+        !self.state.unclosed.is_empty()
+            || self.state.voids.get_first_voidable_position().is_some()
+            || self.state.maintenance.has_pending_deadline()
     }
 
     /// Summarizes the work on stored shares.

@@ -55,7 +55,7 @@ mod tests {
             first_position: member.into(),
             member: MemberId(member),
             session: 1,
-            parts: vec![BatchPart { sequence: 0, size, entry_index: 0 }],
+            parts: vec![BatchPart::new(0, size, 0)],
             commitment_root: Digest([0; 32]),
             tags_digest: Digest([0; 32]),
         })

@@ -27,6 +27,8 @@ impl State {
             policy: self.governance.policy().map(|(policy, _)| policy),
             rule_versions: self.governance.rule_versions(),
             next_position: self.next_position,
+            first_voidable_position: self.voids.get_first_voidable_position(),
+            void_window_ms: self.maintenance.void_window().0,
             undecided: undecided.take(MAX_WRITE_OFF_COUNT).collect(),
             unsettled,
             suspended: self.suspensions.list_suspended(),
@@ -39,7 +41,6 @@ impl State {
     /// Removes the batch at `first_position` if it is settled, and returns the event that says so.
     pub(crate) fn settle_batch(&mut self, network: &Network, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
-        self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
         if network.protocol().tracks_holdings {
             let positions = first_position..first_position + batch.size as u64;
             let generation = batch.ordered_at.height;
@@ -50,7 +51,9 @@ impl State {
                 self.share_counts.add_shares(holder, archived.iter().map(|it| shares[it]).sum());
             }
         }
+        let (size, verdicts) = (batch.size, batch.verdicts);
         self.batches.remove(&first_position);
+        self.count_batch(first_position, size, verdicts);
         Some(Event::Settled { batch: first_position })
     }
 

@@ -26,6 +26,7 @@ use crate::maintenance::MaintenanceEvent;
 use crate::maintenance::day::BarReason;
 use crate::segment::SegmentEvent;
 use crate::shards::ShardClaim;
+use crate::void::VoidTerms;
 use crate::{AuditorId, IndexSet, Outcomes, codec};
 
 /// The most events and missing holders in one result. A follower decodes a result before it can
@@ -76,11 +77,45 @@ pub struct BatchPart {
     pub sequence: u64,
     /// Its number of transactions.
     pub size: u16,
+    /// Its index among the block's entries. The two highest bits hold the batch's [`VoidTerms`], so the event
+    /// proves them, and a batch without any keeps the encoding of earlier releases.
+    entry_index: u32,
+}
+
+impl BatchPart {
+    const VOID_IF_FAILED_BIT: u32 = 1 << 31;
+    const VOIDABLE_BIT: u32 = 1 << 30;
+
+    /// Creates the part of the entry at `entry_index` of a block, without [`VoidTerms`].
+    pub fn new(sequence: u64, size: u16, entry_index: u32) -> Self {
+        assert!(entry_index < Self::VOIDABLE_BIT, "a block has fewer than 2^30 entries");
+        Self { sequence, size, entry_index }
+    }
+
     /// Its index among the block's entries.
-    pub entry_index: u32,
+    pub fn entry_index(&self) -> u32 {
+        self.entry_index % Self::VOIDABLE_BIT
+    }
 }
 
 impl Batch {
+    /// Returns the batch with `terms`, which it did not have.
+    pub fn with_void_terms(mut self, terms: VoidTerms) -> Self {
+        self.parts[0].entry_index |= (BatchPart::VOID_IF_FAILED_BIT
+            * u32::from(terms.void_if_failed))
+            | (BatchPart::VOIDABLE_BIT * u32::from(terms.voidable));
+        self
+    }
+
+    /// How its payments can be voided.
+    pub fn void_terms(&self) -> VoidTerms {
+        let bits = self.parts.first().map_or(0, |part| part.entry_index);
+        VoidTerms {
+            void_if_failed: bits & BatchPart::VOID_IF_FAILED_BIT != 0,
+            voidable: bits & BatchPart::VOIDABLE_BIT != 0,
+        }
+    }
+
     /// The number of transactions.
     pub fn size(&self) -> usize {
         self.parts.iter().map(|part| usize::from(part.size)).sum()
@@ -209,6 +244,22 @@ pub enum Event {
     /// A [`SkippableEvent`], possibly of a later release.
     #[tag(14, V4)]
     Skippable(EncodedEvent),
+    /// The member has voided further transactions of a voidable batch.
+    #[tag(95, V4)]
+    Voided {
+        /// The batch.
+        batch: u64,
+        /// The transactions.
+        indices: IndexSet,
+    },
+    /// The member can void no further transaction of a voidable batch.
+    #[tag(96, V4)]
+    VoidWindowEnded {
+        /// The batch.
+        batch: u64,
+        /// All that it has voided.
+        voided: IndexSet,
+    },
 }
 
 impl Event {

@@ -11,7 +11,9 @@ mod segment;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD, merkle};
-use curlew_rules::{Currency, MemberId, Outcome, PublicTerms, SettlementDate, TransactionKind};
+use curlew_rules::{
+    Currency, Finality, MemberId, Outcome, PublicTerms, SettlementDate, TransactionKind,
+};
 use serde::{Deserialize, Serialize};
 
 use self::checks::{check_claims, check_version};
@@ -24,6 +26,7 @@ use crate::block::{Batch, CertifiedEvent, Event, PolicyId};
 use crate::report::{SeatSet, SignedVote};
 use crate::roster::RosterChanges;
 use crate::segment::RowVerdict;
+use crate::void::BatchVoids;
 use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Genesis, LaneDraws, Network, NodeId, entry};
 
 /// The format version of a transaction's certificate. Version 1 has no [`Proof::recording`].
@@ -72,6 +75,10 @@ pub struct Claims {
     pub counterparty_limit: FinalVerdict,
     /// Whether no named party is listed.
     pub sanctions: FinalVerdict,
+    /// Whether the payment counts toward the daily totals. A certificate from within its void window says
+    /// `voidable` for ever. One of release 0.3.0 or earlier has no value, and is of a final payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finality: Option<Finality>,
     /// The names of the holders, by seat.
     pub committee: Vec<String>,
     /// The names of the holders that signed the verdicts.
@@ -94,6 +101,9 @@ impl Claims {
         Self {
             settlement_date: stated.settlement_date.and(self.settlement_date),
             currency: stated.currency.and(self.currency),
+            finality: self
+                .finality
+                .filter(|&it| stated.finality.is_some() || it != Finality::Final),
             ..self
         }
     }
@@ -113,6 +123,7 @@ impl Claims {
 /// What a verified proof of either format shows.
 struct ProvenFacts {
     verdict: RowVerdict,
+    finality: Finality,
     member: MemberId,
     terms: PublicTerms,
     committee: Committee,
@@ -137,6 +148,7 @@ impl ProvenFacts {
             well_formed,
             counterparty_limit,
             sanctions,
+            finality: Some(self.finality),
             committee: self.committee.auditors().map(get_name).into(),
             signers: self.signers.into_iter().map(get_name).collect(),
             acknowledgement_count: match self.has_every_holder {
@@ -252,6 +264,9 @@ pub struct Proof {
     /// The `Voted` event in which the ledger recorded the verdicts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recording: Option<CertifiedEvent>,
+    /// The `VoidWindowEnded` event of a voidable batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window_end: Option<CertifiedEvent>,
 }
 
 /// The verdicts of one transaction with their proof.
@@ -317,10 +332,23 @@ impl Proof {
                 return Err(CertificateError::NotRecorded(position));
             }
         }
+        let mut voids = BatchVoids::from(batch.void_terms());
+        if let Some(certified) = &self.window_end {
+            certified.verify(&verifier)?;
+            match certified.event {
+                Event::VoidWindowEnded { batch: ended, voided }
+                    if ended == batch.first_position =>
+                {
+                    voids.end_window(voided);
+                }
+                _ => return Err(CertificateError::NotRecorded(position)),
+            }
+        }
         let has_every_holder = matches!(self.acceptance.as_ref().map(|it| &it.event), Some(Event::Closed { missing, .. })
             if missing.iter().all(|(_, indices)| !indices.contains(index)));
         let facts = ProvenFacts {
             verdict: RowVerdict { position, policy_version: policy.version, outcome },
+            finality: voids.get_finality(index, Some(outcome)),
             member: batch.member,
             terms: self.inclusion.terms,
             committee,

@@ -19,6 +19,7 @@ use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
 use crate::substitution::SubstituteReport;
+use crate::void::{TOMBSTONE_TAG, VoidRequest, VoidTerms};
 use crate::witness::{ReceiptReport, Seal};
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
 
@@ -56,6 +57,11 @@ pub struct TransactionRecord {
 }
 
 impl TransactionRecord {
+    /// Whether the record only ends the attempts of its id tag.
+    pub fn is_tombstone(&self) -> bool {
+        self.content_tag == TOMBSTONE_TAG
+    }
+
     /// Builds the tree under a batch's commitment root.
     pub fn build_tree(records: &[Self]) -> MerkleTree {
         let leaves = records.iter().map(|record| hash_leaf(record.terms, record.commitment));
@@ -218,15 +224,37 @@ pub enum EntryBody {
     /// From a ledger node.
     #[tag(65, V4)]
     Lateness(LivenessReport<SlowNodes>),
+    /// From a gateway whose payments can be voided.
+    #[tag(95, V4)]
+    SubmissionWithTerms(Submission, VoidTerms),
+    /// From a gateway.
+    #[tag(96, V4)]
+    Void(VoidRequest),
 }
 
 impl EntryBody {
+    /// Returns the entry of `submission`, whose payments have `terms`.
+    pub fn from_submission(submission: Submission, terms: VoidTerms) -> Self {
+        match terms == VoidTerms::default() {
+            true => Self::Submission(submission),
+            false => Self::SubmissionWithTerms(submission, terms),
+        }
+    }
+
+    /// Whether the entry is a submission, with or without terms.
+    pub fn is_submission(&self) -> bool {
+        matches!(self, Self::Submission(_) | Self::SubmissionWithTerms(..))
+    }
+
     /// The node whose signature the entry needs.
     pub fn author(&self) -> NodeId {
         match self {
             Self::SessionOpening(opening) => NodeId::Gateway(opening.member),
             Self::ShardClaim(claim) => NodeId::Gateway(claim.opening.member),
-            Self::Submission(submission) => NodeId::Gateway(submission.member),
+            Self::Submission(submission) | Self::SubmissionWithTerms(submission, _) => {
+                NodeId::Gateway(submission.member)
+            }
+            Self::Void(request) => NodeId::Gateway(request.member),
             Self::Report(report) => NodeId::Auditor(report.auditor),
             Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
@@ -254,7 +282,9 @@ impl EntryBody {
     /// Whether the entry is on the path of a payment. Its author sends it to every ledger node, so it
     /// reaches the next leader, and each witness, in one hop.
     pub fn is_broadcast(&self) -> bool {
-        matches!(self, Self::Submission(_) | Self::ShardClaim(_)) || self.is_witnessed()
+        self.is_submission()
+            || matches!(self, Self::ShardClaim(_) | Self::Void(_))
+            || self.is_witnessed()
     }
 
     /// Whether witnesses count the entry: it is evidence, or a report with votes.

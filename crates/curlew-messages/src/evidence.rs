@@ -25,6 +25,8 @@ pub struct Evidence {
     pub votes: Vec<SignedVote>,
     /// The event that recorded the verdict.
     pub recording: Option<CertifiedEvent>,
+    /// The event that ended the void window of the batch.
+    pub window_end: Option<CertifiedEvent>,
 }
 
 /// Unverified parts of the certificates of several transactions of one batch.
@@ -71,8 +73,12 @@ pub fn collect_records<'a>(
 ) -> Option<Vec<TransactionRecord>> {
     let mut records = Vec::with_capacity(batch.size());
     for part in &batch.parts {
-        let entry: Entry = codec::decode(get_entry(part.entry_index)?).ok()?;
-        let EntryBody::Submission(submission) = entry.body else { return None };
+        let entry: Entry = codec::decode(get_entry(part.entry_index())?).ok()?;
+        let (EntryBody::Submission(submission) | EntryBody::SubmissionWithTerms(submission, _)) =
+            entry.body
+        else {
+            return None;
+        };
         records.extend(submission.records);
     }
     (records.len() == batch.size()).then_some(records)
@@ -98,6 +104,7 @@ impl BatchEvidence {
                 Event::Voted { batch: voted, .. } if *voted == batch => {
                     self.add_votes(network, batch, indices, entries);
                 }
+                Event::VoidWindowEnded { batch: ended, .. } if *ended == batch => {}
                 _ if event.get_acceptance().is_some_and(|(accepted, _)| accepted == batch) => {}
                 _ => continue,
             }
@@ -133,6 +140,8 @@ impl BatchEvidence {
             let event = &certified.event;
             if matches!(event, Event::Ordered(_)) {
                 ordering = Some(certified);
+            } else if matches!(event, Event::VoidWindowEnded { .. }) {
+                evidence.window_end = Some(certified);
             } else if event.get_verdict(batch, index).is_some() {
                 evidence.recording = Some(certified);
             } else if event.get_acceptance().is_some_and(|(_, it)| it.indices.contains(index)) {
@@ -172,6 +181,7 @@ impl Evidence {
         self.acceptance = later.acceptance.or(self.acceptance.take());
         self.votes.extend(later.votes);
         self.recording = later.recording.or(self.recording.take());
+        self.window_end = later.window_end.or(self.window_end.take());
     }
 
     /// Returns a verified certificate for `position`, or `None` if the parts do not make one.
@@ -210,6 +220,7 @@ impl Evidence {
             acceptance,
             votes,
             recording: self.recording.clone(),
+            window_end: self.window_end.clone(),
         };
         let claims = proof.derive_claims(network, position).ok()?;
         Some(Certificate { version: TRANSACTION_CERTIFICATE_VERSION, claims, proof })

@@ -6,7 +6,7 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, PublicKey};
 use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
-use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting};
+use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting, VoidWindow};
 use crate::{ProtocolVersion, codec};
 
 /// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`]. From 2 on, it
@@ -109,6 +109,9 @@ pub struct Parameters {
     /// The block retention until a motion changes it. The default is left out of the encoding too.
     #[serde(default, skip_serializing_if = "BlockRetention::is_default")]
     pub block_retention_ms: BlockRetention,
+    /// The void window until a motion changes it, likewise.
+    #[serde(default, skip_serializing_if = "VoidWindow::is_default")]
+    pub void_window_ms: VoidWindow,
 }
 
 impl Default for Parameters {
@@ -119,6 +122,7 @@ impl Default for Parameters {
             schedule: Schedule::default(),
             day_windows: Some(DayWindows::default()),
             block_retention_ms: BlockRetention::default(),
+            void_window_ms: VoidWindow::default(),
         }
     }
 }
@@ -169,9 +173,13 @@ impl Genesis {
         if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::Version(self.version));
         }
-        let Parameters { schedule, day_windows, block_retention_ms, .. } = self.parameters;
-        Setting::apply_all(&[], (schedule, day_windows, block_retention_ms, Default::default()))
-            .map_err(GenesisError::Schedule)?;
+        let Parameters { schedule, day_windows, block_retention_ms, void_window_ms, .. } =
+            self.parameters;
+        Setting::apply_all(
+            &[],
+            (schedule, day_windows, block_retention_ms, Default::default(), void_window_ms),
+        )
+        .map_err(GenesisError::Schedule)?;
         for (list, actual, minimum, maximum) in [
             ("firms", self.firms.len(), COMMITTEE_SIZE, MAX_FIRM_COUNT),
             ("auditors", self.auditors.len(), COMMITTEE_SIZE, MAX_AUDITOR_COUNT),

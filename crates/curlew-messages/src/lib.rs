@@ -39,6 +39,7 @@ pub mod substitution;
 mod tagged;
 pub mod upgrade;
 pub mod verdict_votes;
+pub mod void;
 pub mod witness;
 
 pub use self::certificate::{Certificate, CertificateError};

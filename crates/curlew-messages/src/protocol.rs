@@ -129,6 +129,8 @@ define_protocol_config! {
     has_receipt_reports: bool = false, V3 => true;
     /// Witnesses confirm a batch's votes, and an epoch waits until they have sealed those receipts.
     has_vote_receipts: bool = false, V4 => true;
+    /// Payments can be voided. Tombstones have batches of their own, and a checkpoint takes several windows.
+    has_voids: bool = false, V4 => true;
 
     // Screening.
 

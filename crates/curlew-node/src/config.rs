@@ -125,6 +125,12 @@ pub struct GatewayConfig {
     /// uplink after each start and each idle period, which delays a first burst by one round.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_megabits_per_second: Option<std::num::NonZeroU32>,
+    /// Whether the ledger voids each payment whose first verdict has a failure.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub void_if_failed: bool,
+    /// Whether the member can void each payment within the void window.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub voidable: bool,
     /// Present if the member runs several gateway processes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<ReplicaAddresses>,

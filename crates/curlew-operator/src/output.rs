@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::time::Duration;
 
-use curlew_client::api::{PaymentStatus, RefusalReason, Verdict};
+use curlew_client::api::{Finality, PaymentStatus, RefusalReason, Verdict};
 use curlew_formats::escape_spreadsheet_text;
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
@@ -76,6 +76,16 @@ impl From<PaymentStatus> for Cell<'_> {
             PaymentStatus::Pending => "pending",
             PaymentStatus::Refused => "refused",
             PaymentStatus::Accepted => "accepted",
+        })
+    }
+}
+
+impl From<Finality> for Cell<'_> {
+    fn from(finality: Finality) -> Self {
+        Self::Text(match finality {
+            Finality::Final => "final",
+            Finality::Voidable => "voidable",
+            Finality::Voided => "voided",
         })
     }
 }

@@ -10,6 +10,7 @@ mod currency;
 mod daily;
 mod date;
 mod day_status;
+mod finality;
 mod member;
 mod member_totals;
 mod normalization;
@@ -33,6 +34,7 @@ pub use currency::{Currency, CurrencyError};
 pub use daily::{Account, DailyEvaluator, DailyOutcome};
 pub use date::{DateError, SettlementDate};
 pub use day_status::{BarReason, DayStatus};
+pub use finality::Finality;
 pub use member::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory, MemberId};
 pub use member_totals::{CounterpartyTotal, MemberTotals};
 pub use normalization::is_bic;
@@ -48,7 +50,7 @@ pub use policy::{
 pub use reaudit::ReauditRule;
 pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,
-    ValidatedFields,
+    ValidatedFields, check_payment_id,
 };
 pub use screening::{BUCKET_COUNT, KeyEncoding, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
 pub use size_class::{SizeClass, UnknownSizeClass};

@@ -8,7 +8,7 @@ use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::normalization::has_byte;
-use crate::record::check_length;
+use crate::record::{check_id_padding, check_length};
 use crate::variants::{Rank, ValueKeys, derive_address_word_keys};
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
@@ -283,12 +283,7 @@ impl PaymentRecord {
     ///
     /// It also refuses a `payment_id` that would be another id in a file, and so a second payment.
     pub fn check_placeholders(&self) -> Result<(), PaymentError> {
-        let id = &self.payment_id;
-        let is_escaped =
-            id.starts_with('\'') && id.trim_start_matches('\'').starts_with(['=', '+', '-', '@']);
-        if id.trim() != id || is_escaped {
-            return Err(PaymentError::new("payment_id", PaymentFault::PaddedId));
-        }
+        check_id_padding(&self.payment_id)?;
         if let Some((field, ..)) = self.iter_parties().find(|(.., text)| is_spreadsheet_error(text))
         {
             return Err(PaymentError::new(field, PaymentFault::SpreadsheetError));

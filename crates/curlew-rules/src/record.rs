@@ -227,11 +227,8 @@ impl PaymentRecord {
                 return Err(PaymentError::new(field, PaymentFault::Empty));
             }
         }
-        check_length("payment_id", &self.payment_id, MAX_PAYMENT_ID_LENGTH)?;
+        check_id_syntax(&self.payment_id)?;
         check_length("message_references", &self.message_references, MAX_PARTY_LENGTH)?;
-        if self.payment_id.contains(char::is_control) {
-            return Err(PaymentError::new("payment_id", PaymentFault::ControlCharacter));
-        }
         let currency = (self.currency.parse::<Currency>())
             .map_err(|error| PaymentError::new("currency", error))?;
         let amount = parse_payment_amount(&self.amount, currency)
@@ -257,6 +254,32 @@ impl PaymentRecord {
             .filter_map(|(field, kind, text)| Some((field, kind, text?.as_str())))
             .chain(self.other_identifiers.iter().map(|id| ("other_identifiers", Identifier, &**id)))
             .chain(self.other_names.iter().map(|name| ("other_names", Name, &**name)))
+    }
+}
+
+/// Checks that a new payment can have `payment_id`.
+pub fn check_payment_id(payment_id: &str) -> Result<(), PaymentError> {
+    if payment_id.trim_start().is_empty() {
+        return Err(PaymentError::new("payment_id", PaymentFault::Empty));
+    }
+    check_id_syntax(payment_id).and(check_id_padding(payment_id))
+}
+
+fn check_id_syntax(payment_id: &str) -> Result<(), PaymentError> {
+    check_length("payment_id", payment_id, MAX_PAYMENT_ID_LENGTH)?;
+    match payment_id.contains(char::is_control) {
+        true => Err(PaymentError::new("payment_id", PaymentFault::ControlCharacter)),
+        false => Ok(()),
+    }
+}
+
+/// Refuses an `id` that would be another id in a file.
+pub(crate) fn check_id_padding(id: &str) -> Result<(), PaymentError> {
+    let is_escaped =
+        id.starts_with('\'') && id.trim_start_matches('\'').starts_with(['=', '+', '-', '@']);
+    match id.trim() != id || is_escaped {
+        true => Err(PaymentError::new("payment_id", PaymentFault::PaddedId)),
+        false => Ok(()),
     }
 }
 

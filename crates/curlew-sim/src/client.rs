@@ -35,6 +35,7 @@ pub(crate) struct ClientPayment {
     pub submission_times_ms: Vec<u64>,
     /// How many more refusals the client answers by submitting the payment again.
     pub resubmission_count: usize,
+    pub void: crate::voids::VoidProgress,
 }
 
 #[derive(Default)]
@@ -151,6 +152,7 @@ impl Simulation {
             verdict_ms: None,
             submission_times_ms: Vec::new(),
             resubmission_count,
+            void: Default::default(),
         });
         member
     }
@@ -227,6 +229,7 @@ impl Simulation {
         for member in self.list_members() {
             self.submit_due_payments(member, 0);
         }
+        self.send_due_voids();
         if !self.client.skips_reads {
             self.request_random_reads();
         }

@@ -6,8 +6,9 @@ use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::{DayWindows, Schedule};
+use curlew_messages::maintenance::{DayWindows, Schedule, VoidWindow};
 use curlew_messages::shards::ReplicaId;
+use curlew_messages::void::VoidTerms;
 use curlew_rules::MemberId;
 
 use crate::{AcceptanceFaults, FeedBehaviour, JobLiar, LinkConditions};
@@ -61,6 +62,10 @@ pub struct Config {
     pub day_windows: Option<DayWindows>,
     /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
     pub block_retention_ms: Option<u64>,
+    /// The terms of the members that have any.
+    pub void_terms: BTreeMap<MemberId, VoidTerms>,
+    /// The ledger's first void window.
+    pub void_window: VoidWindow,
     /// The ledger has the rules of this version until
     /// [`Simulation::activate_latest_version`](crate::Simulation::activate_latest_version).
     pub genesis_version: u32,
@@ -94,6 +99,8 @@ impl Config {
             schedule: Schedule::default(),
             day_windows: None,
             block_retention_ms: None,
+            void_terms: BTreeMap::new(),
+            void_window: VoidWindow::default(),
             genesis_version: GENESIS_VERSION,
             planted_bug: None,
         }
@@ -165,6 +172,8 @@ pub enum PlantedBug {
     EarlyLookup,
     /// Gateways report a pending payment as refused.
     EarlyRefusal,
+    /// Gateways report a void before the ledger has it.
+    EarlyVoid,
     /// Listings leave out the transactions that have no verdict.
     OmittedPending,
     /// The first gateway lists every verdict as a pass.

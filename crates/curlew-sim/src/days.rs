@@ -150,11 +150,9 @@ impl Simulation {
             return false;
         }
         let mut books = DailyEvaluator::default();
-        let accepted = self
-            .client
-            .payments
-            .iter()
-            .filter(|it| it.state.is_some_and(|it| it.get_position().is_some()));
+        let accepted = self.client.payments.iter().filter(|it| {
+            it.state.is_some_and(|it| it.get_position().is_some_and(|it| !self.truth.is_voided(it)))
+        });
         accepted.for_each(|payment| books.add_transaction(&payment.tagged.payment));
         let previous = self.client.statements.iter().rfind(|it| it.member == member);
         let is_wrong = self.scheduler.random.random_ratio(1, 5);

@@ -52,6 +52,7 @@ impl Simulation {
         self.check_final_disks();
         self.check_privacy();
         self.check_totals();
+        self.check_voids();
         self.request_statement_states();
         self.record_declared_losses();
         if !self.generations.has_changed_record {
@@ -90,7 +91,9 @@ impl Simulation {
     pub(crate) fn wait_for_quiescence(&mut self) {
         self.end_all_faults();
         let end_ms = self.scheduler.now_ms + QUIESCENCE_TIMEOUT_MS;
-        while let Some(description) = self.find_unfinished_work() {
+        while let Some(description) =
+            self.find_unfinished_work().or_else(|| self.find_unfinished_void())
+        {
             if self.scheduler.now_ms >= end_ms {
                 return self.report_violation(Invariant::Quiescence, description);
             }

@@ -86,6 +86,7 @@ impl Fixture {
                 .collect();
         let Config { schedule, day_windows, .. } = *config;
         let mut parameters = Parameters { schedule, day_windows, ..Parameters::default() };
+        parameters.void_window_ms = config.void_window;
         let retention_ms = &mut parameters.block_retention_ms.0;
         *retention_ms = config.block_retention_ms.or(*retention_ms);
         let version = config.genesis_version;

@@ -206,7 +206,9 @@ impl Simulation {
         let nonce = Tag(self.scheduler.random.random());
         node.router = Some(Router::new(network.clone(), gateway, keys.current.clone()));
         let machine = Gateway::new(network, member, replicas, keys, node.get_index(), nonce);
-        node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
+        let terms = self.config.void_terms.get(&member).copied().unwrap_or_default();
+        node.machine =
+            Some(machine.expect("a prefix of the writes is a valid index").with_void_terms(terms));
     }
 
     pub(crate) fn handle_gateway_input(&mut self, sender: NodeId, input: Input) {

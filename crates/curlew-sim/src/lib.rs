@@ -49,6 +49,7 @@ mod store;
 mod totals;
 mod truth;
 mod vault;
+mod voids;
 mod vote_faults;
 mod voting;
 mod witness;
@@ -69,6 +70,7 @@ pub use maintenance::reconstruct;
 pub use paths::LinkConditions;
 pub use random_run::{
     run_pruned_seed, run_replicated_seed, run_seed, run_slow_seed, run_upgraded_seed,
+    run_voided_seed,
 };
 pub use requests::RequestHandle;
 pub use simulation::Simulation;

@@ -14,6 +14,7 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand};
 use curlew_sim::{
     RunResult, run_pruned_seed, run_replicated_seed, run_seed, run_slow_seed, run_upgraded_seed,
+    run_voided_seed,
 };
 use tracing::level_filters::LevelFilter;
 
@@ -40,6 +41,9 @@ struct Arguments {
     /// Prune blocks after 1 s
     #[arg(long, conflicts_with = "replicas")]
     pruning: bool,
+    /// Gives members void terms, and adds voids. Some seeds have replicas or pruning.
+    #[arg(long, conflicts_with_all = ["replicas", "pruning"])]
+    voids: bool,
     /// Upgrades the network during each run.
     #[arg(long, conflicts_with_all = ["replicas", "pruning"])]
     upgrade: bool,
@@ -117,6 +121,8 @@ fn run_seeds(
             run_upgraded_seed(seed)
         } else if arguments.slow_hosts {
             run_slow_seed(seed)
+        } else if arguments.voids {
+            run_voided_seed(seed, None)
         } else if arguments.replicas {
             run_replicated_seed(seed)
         } else {

@@ -20,6 +20,7 @@ use crate::acceptance_faults::{add_evidence_losses, configure_acceptance_faults}
 use crate::members::add_member_changes;
 use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::random_replicas::add_replica_faults;
+use crate::voids::{add_voids, configure_voids};
 use crate::vote_faults::add_vote_losses;
 use crate::{
     Config, DiskState, Fault, FeedBehaviour, PausePattern, PlantedBug, RunResult, Simulation,
@@ -53,6 +54,9 @@ pub(crate) enum Action {
     MoveLedgerNode(FirmId),
     /// Submits a payment for the date that has ended last.
     SubmitLate(MemberId),
+    Void(MemberId),
+    VoidBeforeSubmission(MemberId),
+    RepeatVoided(MemberId),
     Refresh,
     /// Takes the next step of a rolling upgrade.
     AdvanceUpgrade,
@@ -95,12 +99,19 @@ pub fn run_slow_seed(seed: u64) -> RunResult {
     run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, None, Extra::SlowHosts)
 }
 
+/// Like [`run_seed`], with voids. Half of the seeds have 3 gateway processes, and a third prune their blocks.
+pub fn run_voided_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
+    let (replica_count, block_retention_ms) = (1 + 2 * (seed % 2), (seed % 3 == 2).then_some(1000));
+    run_random_schedule(seed, planted_bug, replica_count as usize, block_retention_ms, Extra::Voids)
+}
+
 /// What a run has beside the schedule of [`run_seed`].
 #[derive(Clone, Copy, PartialEq)]
 enum Extra {
     None,
     Upgrade,
     SlowHosts,
+    Voids,
 }
 
 fn add_slow_hosts(simulation: &mut Simulation, schedule: &mut TimedActions, random: &mut impl Rng) {
@@ -135,6 +146,7 @@ fn run_random_schedule(
     block_retention_ms: Option<u64>,
     extra: Extra,
 ) -> RunResult {
+    let has_voids = extra == Extra::Voids;
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
@@ -163,6 +175,11 @@ fn run_random_schedule(
     if has_jobs {
         add_job_liars(&mut config, &mut job_random);
     }
+    let mut void_random = ChaCha8Rng::seed_from_u64(seed);
+    void_random.set_stream(95);
+    if has_voids {
+        configure_voids(&mut config, &mut void_random);
+    }
     tracing::debug!("{config:?}");
     let mut simulation = Simulation::new(config.with_short_day_windows());
     simulation.enforce_log_loss_bound();
@@ -190,6 +207,9 @@ fn run_random_schedule(
     if extra == Extra::Upgrade {
         let interval_ms = random.random_range(500..3000);
         schedule.extend((1..=8).map(|step| (step * interval_ms, Action::AdvanceUpgrade)));
+    }
+    if has_voids {
+        add_voids(&simulation.config, &mut schedule, &mut void_random);
     }
     let mut schedule: Vec<_> = schedule.into_iter().enumerate().collect();
     schedule.sort_by_key(|&(_, (time_ms, _))| time_ms);
@@ -226,6 +246,9 @@ fn run_random_schedule(
             }
             Action::SubmitLate(member) => simulation.submit_late_payment(member),
             Action::AdvanceUpgrade => simulation.advance_upgrade(),
+            Action::Void(member) => simulation.void_random_payments(member),
+            Action::VoidBeforeSubmission(member) => _ = simulation.void_before_submission(member),
+            Action::RepeatVoided(member) => simulation.repeat_voided_payments(member),
             Action::Refresh => simulation.approve_motion(&Motion::Refresh),
             Action::Reaudit(rule, range) => simulation.request_reaudit(rule, range),
             Action::Corruption(auditor, positions) => simulation.corrupt_rows(auditor, positions),

@@ -27,6 +27,8 @@ pub(crate) enum Purpose {
     Submission(Vec<usize>),
     /// With the index of the payment.
     Lookup(usize),
+    /// With the index of the payment.
+    Void(usize),
     /// Reads the listing if the read barrier has completed.
     Listing,
     /// Keeps it for [`Simulation::wait_for_response`].
@@ -123,6 +125,9 @@ impl Simulation {
                         self.handle_admission(handle, indices, result)
                     }
                     (handle, Purpose::Lookup(index)) => self.handle_lookup(handle, index, result),
+                    (handle, Purpose::Void(index)) => {
+                        self.handle_void_result(handle, index, result)
+                    }
                     (handle, Purpose::Listing) => self.handle_listing(handle, result),
                     (handle, Purpose::Script) => drop(self.client.responses.insert(handle, result)),
                 }
@@ -232,7 +237,7 @@ impl Simulation {
     }
 
     /// What a sole gateway says holds at this instant, which is the stricter check.
-    fn record_response(&mut self, handle: RequestHandle, event: HistoryEvent) {
+    pub(crate) fn record_response(&mut self, handle: RequestHandle, event: HistoryEvent) {
         let end_ms = self.now_ms();
         let start_ms = if self.is_replicated(handle.gateway) { handle.start_ms } else { end_ms };
         self.client.history.push(Record { start_ms, end_ms, event });

@@ -86,7 +86,7 @@ impl Simulation {
             .is_some_and(|it| it.next_position() >= self.truth.get_next_position())
     }
 
-    /// Returns each group's last accepted, well-formed payment that was ordered over 60 s ago.
+    /// Returns each group's last accepted, well-formed payment that is not voided and was ordered over 60 s ago.
     fn list_old_payments(&self) -> BTreeMap<Group, u64> {
         let mut last_positions = BTreeMap::new();
         let batches = self.truth.batches.values();
@@ -95,6 +95,7 @@ impl Simulation {
                 let terms = truth.records[index].terms;
                 if terms.kind == TransactionKind::Payment
                     && truth.verdicts.get(index) != Some(Outcome::IllFormed)
+                    && !truth.voids.list_voided(&truth.verdicts).contains(index)
                 {
                     let group = Group::new(truth.batch.member, terms);
                     last_positions.insert(group, truth.batch.first_position + index as u64);

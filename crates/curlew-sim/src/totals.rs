@@ -68,6 +68,10 @@ impl Simulation {
                 (&submitted.tagged.payment, submitted.state.and_then(|it| it.get_outcome()));
             if payment.settlement_date == fixed.date
                 && outcome.is_some_and(|it| it != Outcome::IllFormed)
+                && !submitted
+                    .state
+                    .and_then(|it| it.get_position())
+                    .is_some_and(|it| self.truth.is_voided(it))
             {
                 *sums
                     .entry((payment.currency, payment.member, payment.counterparty))

@@ -6,6 +6,7 @@ use curlew_messages::block::{Acceptance, Batch, Event};
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::evidence::extract_member_records;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::void::BatchVoids;
 use curlew_messages::{Committee, IndexSet, LaneDraws, Network, Outcomes};
 
 use crate::Block;
@@ -24,6 +25,8 @@ pub struct BatchTruth {
     pub acceptance: Option<Acceptance>,
     /// The recorded verdicts.
     pub verdicts: Outcomes,
+    /// Its terms, and what its member has voided.
+    pub voids: BatchVoids,
     /// Whether the transactions outside `acceptance` are refused.
     pub is_closed: bool,
     /// Whether the ledger has dropped the batch from its state.
@@ -54,6 +57,17 @@ pub(crate) struct Truth {
 impl Truth {
     pub fn get_next_position(&self) -> u64 {
         self.batches.last_key_value().map_or(1, |(first, last)| first + last.records.len() as u64)
+    }
+
+    /// Returns the batch of `position`, and its index there.
+    pub fn find_transaction(&self, position: u64) -> Option<(&BatchTruth, usize)> {
+        let (_, truth) = self.batches.range(..=position).next_back()?;
+        Some((truth, truth.batch.find_index(position)?))
+    }
+
+    pub fn is_voided(&self, position: u64) -> bool {
+        self.find_transaction(position)
+            .is_some_and(|(truth, index)| truth.voids.list_voided(&truth.verdicts).contains(index))
     }
 
     /// Whether the transaction at `position` closed without the acknowledgement of its seat's `auditor`.
@@ -88,6 +102,10 @@ impl Truth {
                 Event::Voted { batch, verdicts } => {
                     self.get_batch(*batch).verdicts.merge(verdicts);
                 }
+                &Event::Voided { batch, indices } => self.get_batch(batch).voids.voided |= indices,
+                &Event::VoidWindowEnded { batch, voided } => {
+                    self.get_batch(batch).voids.end_window(voided)
+                }
                 // A faulty auditor's vote on any earlier position makes the ledger repeat this event.
                 Event::Settled { batch } if self.batches.contains_key(batch) => {
                     self.get_batch(*batch).is_settled = true
@@ -116,6 +134,7 @@ impl Truth {
             committees: draw.assign_batch(batch.first_position, batch.size()).committees,
             acceptance: None,
             verdicts: Outcomes::default(),
+            voids: batch.void_terms().into(),
             is_closed: false,
             is_settled: false,
             ordered_ms: now_ms,

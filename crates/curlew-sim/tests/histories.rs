@@ -154,9 +154,10 @@ fn no_restart_excuses_the_loss_of_a_served_verdict() {
         Event::State {
             member,
             payment_id,
-            state: Some(PaymentState::Accepted { position, policy_version, outcome: Some(_) }),
+            state:
+                Some(PaymentState::Accepted { position, policy_version, outcome: Some(_), finality }),
         } => {
-            let state = Some(PaymentState::WrittenOff { position, policy_version });
+            let state = Some(PaymentState::WrittenOff { position, policy_version, finality });
             let restart = Event::Fault(Fault::Crash(member.clone()));
             Some([record.event.clone(), restart, Event::State { member, payment_id, state }])
         }

@@ -159,3 +159,22 @@ fn breach_is_timely_with_corrupted_rows_and_lying_ledger_nodes() {
 fn replica_becomes_ready_with_lying_ledger_nodes_and_pruning() {
     assert_eq!(curlew_sim::run_pruned_seed(151_411).violations, []);
 }
+
+#[test]
+fn seeds_with_voids_keep_every_invariant() {
+    let (mut voided_count, mut ended_id_count) = (0, 0);
+    for seed in 0..12 {
+        let RunResult { violations, report, .. } = curlew_sim::run_voided_seed(seed, None);
+        assert_eq!(violations, [], "seed {seed}");
+        voided_count += report.voided_count;
+        ended_id_count += report.ended_id_count;
+    }
+    assert!(voided_count > 12 && ended_id_count > 12, "{voided_count}, {ended_id_count}");
+}
+
+#[test]
+fn early_void_is_detected() {
+    let mut results =
+        (0..12).map(|it| curlew_sim::run_voided_seed(it, Some(PlantedBug::EarlyVoid)));
+    assert!(results.any(|it| it.violations.iter().any(|it| it.invariant == History(OneFinality))));
+}

@@ -91,7 +91,12 @@ mod tests {
         .unwrap();
         let outcome = Some(Outcome::PASS);
         for (policy_version, wrong_count, unchecked_count) in [(3, 1, 0), (1, 0, 0), (2, 0, 1)] {
-            let states = [PaymentState::Accepted { position: 1, policy_version, outcome }];
+            let states = [PaymentState::Accepted {
+                position: 1,
+                policy_version,
+                outcome,
+                finality: Default::default(),
+            }];
             let download = || async { Some((3, create_policy("D1"))) };
             let actual = checker.check_verdicts(download, std::slice::from_ref(&record), &states);
             assert_eq!(actual.await, CheckResult { wrong_count, unchecked_count });

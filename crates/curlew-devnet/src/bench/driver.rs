@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use curlew_client::api::{PaymentState, PaymentUpdate, VerdictStreamQuery, Wait};
+use curlew_client::api::{Finality, PaymentState, PaymentUpdate, VerdictStreamQuery, Wait};
 use curlew_client::{Client, ClientError};
 use curlew_gateway::MAX_PENDING_COUNT;
 use curlew_rules::{MemberId, PaymentRecord};
@@ -51,6 +51,8 @@ pub struct Driver {
     pub checker: Checker,
     /// The only member whose verdicts are compared with the listing, if there is one.
     pub listed_member: Option<MemberId>,
+    /// The fraction of the payments that are voided after their verdicts.
+    pub void_fraction: f64,
     /// The origin of the schedule.
     pub start: Instant,
     /// The results so far.
@@ -192,6 +194,7 @@ impl Driver {
                 }
             }
         }
+        self.void_payments(client, indices, &records, &states).await?;
         // Checking comes last, so that a policy download delays no timestamp.
         let download = || async { client.get_policy().await.ok() };
         let result = self.checker.check_verdicts(download, &records, &states).await;
@@ -199,6 +202,36 @@ impl Driver {
         counts.wrong_verdicts += result.wrong_count;
         counts.unchecked_verdicts += result.unchecked_count;
         Ok(states)
+    }
+
+    /// Voids [`Self::void_fraction`] of the payments that have verdicts, evenly spaced by index.
+    async fn void_payments(
+        &self,
+        client: &Client,
+        indices: &[u64],
+        records: &[PaymentRecord],
+        states: &[PaymentState],
+    ) -> anyhow::Result<()> {
+        let count_before = |index: u64| (index as f64 * self.void_fraction) as u64;
+        let selected = (indices.iter().zip(records).zip(states)).filter(|&((&index, _), state)| {
+            count_before(index + 1) > count_before(index) && state.get_outcome().is_some()
+        });
+        let ids = Vec::from_iter(selected.map(|((_, record), _)| record.payment_id.as_str()));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let start = Instant::now();
+        let results = client.void_payments(&ids, self.timeout).await;
+        let results = results.with_context(|| format!("cannot void at {}", client.get_member()))?;
+        let mut tally = self.lock_tally();
+        for result in results {
+            tally.void_latencies.record(start.elapsed());
+            match result?.finality {
+                Finality::Voided => tally.counts.voided += 1,
+                _ => tally.counts.late_voids += 1,
+            }
+        }
+        Ok(())
     }
 
     fn record_updates(
@@ -214,7 +247,7 @@ impl Driver {
         for PaymentUpdate { index, state, .. } in updates {
             tally.counts.rejected += u64::from(state.is_rejection());
             let previous = std::mem::replace(&mut states[index], state);
-            let PaymentState::Accepted { position, policy_version, outcome } = state else {
+            let PaymentState::Accepted { position, policy_version, outcome, .. } = state else {
                 continue;
             };
             let time = self.schedule.get_due_time(indices[index]);

@@ -52,6 +52,8 @@ pub struct BenchOptions {
     pub start_time: Option<SystemTime>,
     /// Whether the report has an entry for each second.
     pub has_timeline: bool,
+    /// The fraction of the payments that are voided after their verdicts.
+    pub void_fraction: f64,
 }
 
 /// The results of a run.
@@ -72,6 +74,8 @@ pub struct BenchReport {
     listed_p50_ms: Option<f64>,
     listed_p99_ms: Option<f64>,
     listed_max_ms: Option<f64>,
+    void_p50_ms: Option<f64>,
+    void_p99_ms: Option<f64>,
     #[serde(flatten)]
     resources: ResourceReport,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -144,6 +148,7 @@ pub async fn run_bench(
         timeout: options.timeout,
         checker: Checker::new(members, policy_version, policy),
         listed_member,
+        void_fraction: options.void_fraction,
         start: Instant::now(),
         tally: Mutex::default(),
     });
@@ -187,6 +192,8 @@ fn build_report(
         listed_p50_ms: tally.listed_latencies.get_quantile_ms(0.5),
         listed_p99_ms: tally.listed_latencies.get_quantile_ms(0.99),
         listed_max_ms: tally.listed_latencies.get_quantile_ms(1.0),
+        void_p50_ms: tally.void_latencies.get_quantile_ms(0.5),
+        void_p99_ms: tally.void_latencies.get_quantile_ms(0.99),
         resources,
         timeline: options.has_timeline.then(|| tally.timeline.list_entries()),
     }

@@ -38,6 +38,10 @@ pub struct Counts {
     pub limit_failures: u64,
     /// Verdicts that fail `sanctions`.
     pub sanctions_failures: u64,
+    /// Voids that the generator asked for, and that succeeded.
+    pub voided: u64,
+    /// Those whose payments were final.
+    pub late_voids: u64,
 }
 
 /// A verdict as one source reported it.
@@ -62,6 +66,8 @@ pub struct Tally {
     pub verdict_latencies: LatencyHistogram,
     /// From the scheduled time to the verdict in the listing.
     pub listed_latencies: LatencyHistogram,
+    /// From the request of a void to its result.
+    pub void_latencies: LatencyHistogram,
     /// The verdicts of submissions by second.
     pub timeline: Timeline,
     /// Verdicts that only their submission has reported, by position.
@@ -77,6 +83,7 @@ impl Default for Tally {
             accept_latencies: LatencyHistogram::new(3),
             verdict_latencies: LatencyHistogram::new(3),
             listed_latencies: LatencyHistogram::new(3),
+            void_latencies: LatencyHistogram::new(3),
             timeline: Timeline::default(),
             awaiting_listing: HashMap::default(),
             awaiting_submission: HashMap::default(),

@@ -1,4 +1,4 @@
-//! The members of a local cluster: those that it gains after its genesis, and their size class.
+//! The members of a local cluster: those that it gains after its genesis, and their gateways' settings.
 
 use curlew_node::config::{ConfigFile, GatewayConfig};
 use curlew_operator::deployment::{Endpoint, MemberPlan, PublicPart, provision_member};
@@ -6,6 +6,33 @@ use curlew_rules::SizeClass;
 
 use super::files::update_toml;
 use super::{LocalCluster, PortReservation, Role, Topology, lock_cluster, stop_nodes};
+
+/// Values of [`GatewayConfig`] that all gateways of a local cluster get. `None` keeps a value.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct GatewaySettings {
+    /// [`GatewayConfig::size_class`].
+    pub size_class: Option<SizeClass>,
+    /// [`GatewayConfig::void_if_failed`].
+    pub void_if_failed: Option<bool>,
+    /// [`GatewayConfig::voidable`].
+    pub voidable: Option<bool>,
+}
+
+impl GatewaySettings {
+    fn from_config(config: &GatewayConfig) -> Self {
+        Self {
+            size_class: Some(config.size_class),
+            void_if_failed: Some(config.void_if_failed),
+            voidable: Some(config.voidable),
+        }
+    }
+
+    fn apply_to(self, config: &mut GatewayConfig) {
+        config.size_class = self.size_class.unwrap_or(config.size_class);
+        config.void_if_failed = self.void_if_failed.unwrap_or(config.void_if_failed);
+        config.voidable = self.voidable.unwrap_or(config.voidable);
+    }
+}
 
 impl LocalCluster {
     /// Creates the files of a member with [`Topology::gateways_per_member`] gateway processes, under the
@@ -24,29 +51,32 @@ impl LocalCluster {
         let plan = MemberPlan { name, gateways, tls_names: Vec::new(), data_root: None };
         let part = provision_member(&self.layout, &plan)?;
         let first_gateway = self.layout.describe_gateway(&self.genesis().members[0].name);
-        let size_class = GatewayConfig::load(&first_gateway.config_file())?.size_class;
+        let settings =
+            GatewaySettings::from_config(&GatewayConfig::load(&first_gateway.config_file())?);
         for (node, &[web, ..]) in self.layout.list_gateways(&plan.name).iter().zip(addresses) {
             update_toml(&node.config_file(), |config: &mut GatewayConfig| {
-                (config.web_listen_address, config.size_class) = (Some(web), size_class)
+                config.web_listen_address = Some(web);
+                settings.apply_to(config);
             })?;
         }
         Ok((part, reservation))
     }
 
-    /// Gives every gateway `size_class`, and stops those that run with another.
-    pub async fn set_size_class(&self, size_class: SizeClass) -> anyhow::Result<()> {
+    /// Gives every gateway `settings`, and stops those that run with others.
+    pub async fn set_gateway_settings(&self, settings: GatewaySettings) -> anyhow::Result<()> {
         let _lock = lock_cluster(&self.layout).await?;
         let mut gateways = Vec::new();
         for node in self.nodes.iter().filter(|node| node.role == Role::Gateway) {
-            if GatewayConfig::load(&node.config_file())?.size_class != size_class {
+            let mut config = GatewayConfig::load(&node.config_file())?;
+            let previous = GatewaySettings::from_config(&config);
+            settings.apply_to(&mut config);
+            if GatewaySettings::from_config(&config) != previous {
                 gateways.push(node.clone());
             }
         }
         stop_nodes(&gateways)?;
         gateways.iter().try_for_each(|node| {
-            update_toml(&node.config_file(), |config: &mut GatewayConfig| {
-                config.size_class = size_class
-            })
+            update_toml(&node.config_file(), |config: &mut GatewayConfig| settings.apply_to(config))
         })
     }
 }

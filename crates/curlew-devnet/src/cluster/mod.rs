@@ -32,6 +32,7 @@ pub use curlew_operator::deployment::{Layout, Node, Role};
 use curlew_rules::MemberDirectory;
 pub use curlew_timers::PausePattern;
 
+pub use self::members::GatewaySettings;
 pub use self::operations::Operation;
 pub use self::pauses::run_pauses;
 pub use self::ports::PortReservation;

@@ -3,6 +3,7 @@
 pub(crate) mod payments;
 mod positions;
 mod statements;
+mod voids;
 
 use curlew_api::{PaymentState, Revision};
 use curlew_messages::entry::Tag;

@@ -3,6 +3,7 @@
 use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_follower::LoadedPolicy;
 use curlew_messages::maintenance::day::{BarReason, Filing};
+use curlew_messages::void::TOMBSTONE_TAG;
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
@@ -99,6 +100,7 @@ impl Reader<'_> {
                 && attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
         };
         let frees_id = |attempt: &Attempt| match attempt.state.get_refusal_reason() {
+            Some(RefusalReason::Voided) => Ok(false),
             Some(reason) if !reason.is_transient() => Ok(true),
             // Earlier releases wrote no row under the content tag, so other content would erase their refusal.
             Some(_) if may_be_ineligible(attempt) => self
@@ -133,6 +135,13 @@ impl Reader<'_> {
         let policy = loaded.compiled.policy();
         let report = |state| Ok(CheckedPayment::from_state(state));
         let refused = match attempt {
+            // A voided id has no content to compare, and gets no further attempt.
+            Some(Attempt { content_tag: TOMBSTONE_TAG, state, .. })
+            | Some(Attempt {
+                state: state @ PaymentState::Refused(RefusalReason::Voided), ..
+            }) => {
+                return report(state);
+            }
             Some(other) if other.content_tag != payment.content_tag => {
                 return Ok(CheckedPayment::CONFLICT);
             }

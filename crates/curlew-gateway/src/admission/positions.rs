@@ -1,12 +1,11 @@
 //! Queues the [placeholders](crate::submission::placeholders) that make the ledger assign a position.
 
 use curlew_messages::shards::Shard;
-use curlew_rules::{Payment, PaymentKeys, SizeClass, TransactionKind};
 
 use super::{Admitter, Rejection};
 use crate::reads::lookup::FOREIGN_SHARD_REASON;
 use crate::submission::pipeline::MAX_PENDING_COUNT;
-use crate::submission::placeholders::{CURRENCY, NO_PAYMENT_DATE};
+use crate::submission::placeholders::create_empty_payment;
 use crate::tags::TaggedPayment;
 
 impl Admitter<'_> {
@@ -37,17 +36,7 @@ impl Admitter<'_> {
     /// Returns a placeholder in the shard of the statements. Its tags depend on the process and the next position.
     fn tag_placeholder(&self) -> TaggedPayment {
         let name = (self.ledger.nonce.0, self.ledger.next_position());
-        let payment = Payment {
-            kind: TransactionKind::Payment,
-            member: self.ledger.member,
-            counterparty: self.ledger.member,
-            amount: 0,
-            currency: CURRENCY,
-            settlement_date: NO_PAYMENT_DATE,
-            screening_keys: PaymentKeys::default(),
-            id_digest: None,
-            size_class: SizeClass::Two,
-        };
+        let payment = create_empty_payment(self.ledger.member);
         let tag_payment = |counter: u64| {
             // No valid payment id has a control character.
             let payment_id = format!("\0{name:?}\0{counter}");

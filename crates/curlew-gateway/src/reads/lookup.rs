@@ -116,7 +116,7 @@ impl Reader<'_> {
             .read_batch(row.position, |batch| {
                 (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)
             })?;
-        let state = explain_placeholder(state)
+        let state = explain_placeholder(row.content_tag, state)
             .explain_refusal(|| self.ledger.calendar.check_admission(kind, row.settlement_date));
         Ok(Some(Attempt {
             content_tag: row.content_tag,

@@ -137,6 +137,9 @@ impl ReplicaContext<'_> {
                     Call::SubmitStatements(statements, *as_of)
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
+                Request::VoidPayments(id_tags) => {
+                    Call::Void(indices.iter().map(|&it| id_tags[it]).collect())
+                }
                 &Request::AcceptAdvice { position, key_tag, transaction } => {
                     let key_tag = key_tag.or_else(|| Some(self.derive_request_tag(open.id)));
                     Call::GrantAdvice { position, key_tag, transaction }
@@ -181,11 +184,10 @@ impl ReplicaContext<'_> {
             |shard| Some([(self.find_reachable_owner(shard)?, Participant::default())].into());
         Ok(match &open.request {
             Request::SubmitPayments(payments) => {
-                payments.iter().enumerate().try_fold(BTreeMap::new(), |mut owners, (index, it)| {
-                    let owner = self.find_reachable_owner(it.get_shard())?;
-                    owners.entry(owner).or_insert_with(Participant::default).indices.push(index);
-                    Some(owners)
-                })
+                self.group_by_owner(payments.iter().map(|it| it.get_shard()))
+            }
+            Request::VoidPayments(id_tags) => {
+                self.group_by_owner(id_tags.iter().copied().map(Shard::from_id_tag))
             }
             Request::SubmitStatements(..) => select_owner(Shard::STATEMENTS),
             &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
@@ -212,6 +214,18 @@ impl ReplicaContext<'_> {
                 }
                 Some(grantors.into_iter().map(|it| (it, Participant::default())).collect())
             }
+        })
+    }
+
+    /// Returns the owners of the items that have `shards`, if all are reachable.
+    fn group_by_owner(
+        &self,
+        shards: impl Iterator<Item = Shard>,
+    ) -> Option<BTreeMap<ReplicaId, Participant>> {
+        shards.enumerate().try_fold(BTreeMap::new(), |mut owners, (index, shard)| {
+            let owner = self.find_reachable_owner(shard)?;
+            owners.entry(owner).or_insert_with(Participant::default).indices.push(index);
+            Some(owners)
         })
     }
 
@@ -289,6 +303,14 @@ impl ReplicaContext<'_> {
                 return self.finish_admission(round);
             }
             Request::Synchronize => Ok(Response::Synchronized),
+            Request::VoidPayments(ref id_tags) => {
+                let mut states = vec![PaymentState::Pending; id_tags.len()];
+                for Participant { indices, reply } in round.participants.values() {
+                    let Some(Reply::Voided(owned)) = reply else { continue };
+                    indices.iter().zip(owned).for_each(|(&index, state)| states[index] = state.0);
+                }
+                Ok(Response::Voided(states))
+            }
             Request::FindPayment(_) => {
                 let state = replies.into_iter().find_map(|reply| match reply {
                     Reply::Found(state) => state.map(|it| it.0),

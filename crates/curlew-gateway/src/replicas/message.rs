@@ -8,8 +8,8 @@ use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_rules::{
-    BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate, SizeClass,
-    TransactionKind,
+    BalanceStatement, Currency, Finality, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
+    SizeClass, TransactionKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,7 @@ impl ReplicaFrame {
             ReplicaMessage::Call { call: Call::Submit(payments), .. }
             | ReplicaMessage::Resume(payments) => payments.iter().map(|it| it.0.id_tag).collect(),
             ReplicaMessage::Call { call: Call::FindPayment(id_tag), .. } => vec![*id_tag],
+            ReplicaMessage::Call { call: Call::Void(id_tags), .. } => id_tags.clone(),
             _ => Vec::new(),
         }
     }
@@ -88,6 +89,7 @@ pub(super) enum Call {
     FindAdvice(u64),
     /// Asks for the parts of the certificate of a position, if the recipient has dealt it and serves its verdict.
     FindEvidence(u64),
+    Void(Vec<Tag>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,7 @@ pub(super) enum Reply {
     Found(Option<WireState>),
     Advice(AdviceResult),
     Evidence(Option<Box<Evidence>>),
+    Voided(Vec<WireState>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,7 +192,7 @@ struct StatementLayout {
 enum StateLayout {
     Pending,
     Refused(RefusalReason),
-    Accepted { position: u64, policy_version: u64, outcome: Option<Outcome> },
-    WrittenOff { position: u64, policy_version: u64 },
-    VerdictUnknown { position: u64, policy_version: u64 },
+    Accepted { position: u64, policy_version: u64, outcome: Option<Outcome>, finality: Finality },
+    WrittenOff { position: u64, policy_version: u64, finality: Finality },
+    VerdictUnknown { position: u64, policy_version: u64, finality: Finality },
 }

@@ -49,6 +49,9 @@ impl ReplicaContext<'_> {
             Call::FindPayment(id_tag) => (self.reader().look_up_payment(id_tag)?)
                 .map(|state| Reply::Found(state.map(WireState)))
                 .map_err(|_| Denial::Deferred),
+            Call::Void(id_tags) => (self.admitter().void_payments(now_ms, &id_tags)?)
+                .map(|states| Reply::Voided(states.into_iter().map(WireState).collect()))
+                .map_err(Denial::from),
             Call::FindEvidence(position) => {
                 Ok(Reply::Evidence(self.reader().find_served_evidence(position)?.map(Box::new)))
             }

@@ -71,7 +71,7 @@ impl RecordFetcher {
             requests.insert(height, (source, now_ms));
             let index_lists = block
                 .iter()
-                .map(|it| it.batch.parts.iter().map(|part| part.entry_index).collect_vec());
+                .map(|it| it.batch.parts.iter().map(|part| part.entry_index()).collect_vec());
             let join_lists = |first: Vec<_>, second: Vec<_>| match first.len() + second.len() {
                 ..=MAX_REQUESTED_ENTRY_COUNT => Ok([first, second].concat()),
                 _ => Err((first, second)),

@@ -10,6 +10,7 @@ use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_indexer::SessionId;
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::void::VoidTerms;
 use curlew_messages::{Assignment, Draw, Network, codec};
 use curlew_proof::{
     BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, HolderIds,
@@ -65,6 +66,7 @@ impl Job {
 pub struct CommitJob {
     /// Without its records.
     pub(crate) submission: Submission,
+    pub(crate) void_terms: VoidTerms,
     pub(crate) session: SessionId,
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) group_keys: Arc<GroupKeys>,
@@ -142,7 +144,9 @@ impl CommitJob {
             payments.push(committed);
         }
         let records = self.submission.records.clone();
-        let entry = codec::encode(&EntryBody::Submission(self.submission).sign(network, keystore));
+        let entry = codec::encode(
+            &EntryBody::from_submission(self.submission, self.void_terms).sign(network, keystore),
+        );
         Committed { sequence, entry, records, payments, invalid_tags, ineligible_tags }
     }
 }

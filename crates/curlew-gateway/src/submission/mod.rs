@@ -11,6 +11,7 @@ pub(crate) mod pipeline;
 pub(crate) mod placeholders;
 mod round_trips;
 mod substitutes;
+mod voids;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use self::congestion::CongestionController;
 use self::jobs::{Job, JobOutput, Output};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
+use self::voids::VoidQueue;
 use self::votes::VoteQueue;
 use crate::error::GatewayError;
 use crate::keys::{GroupKeys, MemberKeys};
@@ -51,6 +53,7 @@ pub(crate) struct Submissions {
     /// The auditors whose connections are to be aborted.
     congested_auditors: BTreeSet<AuditorId>,
     vote_queue: VoteQueue,
+    pub(crate) voids: VoidQueue,
     /// The auditors that witnesses found late, until a vote of theirs is timely.
     late_auditors: BTreeSet<AuditorId>,
     publication_due_ms: u64,
@@ -67,6 +70,7 @@ impl Submissions {
             congestion: CongestionController::new(timeout_ms, ledger.replica_config.count),
             congested_auditors: BTreeSet::new(),
             vote_queue: VoteQueue::default(),
+            voids: VoidQueue::default(),
             late_auditors: BTreeSet::new(),
             publication_due_ms: 0,
             jobs: Vec::new(),

@@ -226,6 +226,7 @@ impl OwnBatch {
             acceptance: self.acceptance.as_ref().map(|(event, _)| event.prove()),
             votes: votes.cloned().collect(),
             recording: recording.map(|(event, _)| event.prove()),
+            window_end: None,
         }
     }
 }

@@ -61,12 +61,13 @@ impl Payments {
                 self.updates.extend(id_tag.map(|id_tag| (id_tag, record.get_state(position))));
                 continue;
             };
-            let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
-            let state = explain_placeholder(record.get_state(position));
+            let TransactionRecord { id_tag, content_tag, terms, .. } = own_batch.records[index];
+            let state = explain_placeholder(content_tag, record.get_state(position));
             let state = state
                 .explain_refusal(|| calendar.check_admission(terms.kind, terms.settlement_date));
             self.release_acceptance(position);
-            let is_superseded = || self.pipeline.is_superseded(id_tag, position);
+            let is_superseded =
+                || state.get_finality().is_none() && self.pipeline.is_superseded(id_tag, position);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;

@@ -15,12 +15,15 @@ use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use curlew_messages::maintenance::day::Calendar;
 use curlew_messages::shards::ShardSet;
+use curlew_messages::void::VoidTerms;
 use curlew_proof::{CommittedPayment, CompiledPolicy};
 use curlew_rules::{DayStatus, Policy};
 use foldhash::HashMap;
 
 use super::congestion::CongestionController;
 use super::jobs::{CommitJob, Committed};
+use super::placeholders::create_tombstone;
+use super::voids::VOID_INTERVAL_MS;
 use crate::keys::GroupKeys;
 use crate::ledger::LedgerView;
 use crate::tags::TaggedPayment;
@@ -45,6 +48,8 @@ struct PendingPayment {
     admitted_ms: u64,
     /// Whether its date was outside the window at its admission.
     was_outside_window: bool,
+    /// Whether a tombstone takes the place of its next attempt.
+    is_voided: bool,
 }
 
 impl PendingPayment {
@@ -76,6 +81,10 @@ pub(crate) struct Pipeline {
     /// The payments that the policy does not permit. Their [placeholders](crate::submission::placeholders) must share no
     /// batch with a commitment, so no other submission is outstanding together with theirs.
     placeholder_queue: VecDeque<Tag>,
+    /// The voided ids. The ledger gives their tombstones batches of their own, so they delay no payment.
+    tombstone_queue: VecDeque<Tag>,
+    tombstone_due_ms: u64,
+    pub(crate) void_terms: VoidTerms,
     /// By sequence number.
     submissions: BTreeMap<u64, OutstandingSubmission>,
     next_sequence: u64,
@@ -97,7 +106,10 @@ impl Pipeline {
     }
 
     pub(crate) fn has_unordered_payments(&self) -> bool {
-        !(self.queue.is_empty() && self.placeholder_queue.is_empty() && self.submissions.is_empty())
+        !(self.queue.is_empty()
+            && self.placeholder_queue.is_empty()
+            && self.tombstone_queue.is_empty()
+            && self.submissions.is_empty())
     }
 
     pub(crate) fn get_content_tag(&self, id_tag: Tag) -> Option<Tag> {
@@ -114,8 +126,35 @@ impl Pipeline {
         self.queue.push_back(tagged.id_tag);
         self.payments.insert(
             tagged.id_tag,
-            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms, was_outside_window },
+            PendingPayment {
+                tagged,
+                refusal_count: 0,
+                admitted_ms: now_ms,
+                was_outside_window,
+                is_voided: false,
+            },
         );
+    }
+
+    /// Replaces the next attempt of each pending payment among `id_tags` with a tombstone.
+    pub(crate) fn stop_attempts(&mut self, id_tags: &[Tag]) {
+        let mut has_changed = false;
+        for id_tag in id_tags {
+            if let Some(pending) = self.payments.get_mut(id_tag) {
+                has_changed |= !std::mem::replace(&mut pending.is_voided, true);
+            }
+        }
+        if has_changed {
+            let queue = std::mem::take(&mut self.queue);
+            self.queue = self.divert_voided(queue.into()).into();
+        }
+    }
+
+    /// Queues the tombstones of the voided ones of `id_tags`, and returns the others.
+    fn divert_voided(&mut self, mut id_tags: Vec<Tag>) -> Vec<Tag> {
+        let voided = id_tags.extract_if(.., |id_tag| self.payments[&*id_tag].is_voided);
+        self.tombstone_queue.extend(voided);
+        id_tags
     }
 
     /// Makes the [`TaggedPayment::as_of`] of a pending payment at least that of its `repetition`.
@@ -153,6 +192,7 @@ impl Pipeline {
     /// outside `shards`. The process still finishes the ordered ones.
     pub(crate) fn set_shards(&mut self, shards: ShardSet, is_new_session: bool) {
         let lost_shards = std::mem::replace(&mut self.shards, shards) - shards;
+        self.queue.append(&mut self.tombstone_queue);
         let Self { payments, queue, placeholder_queue, submissions, released, .. } = self;
         queue.append(placeholder_queue);
         let is_lost = |id_tag: &Tag| {
@@ -201,6 +241,21 @@ impl Pipeline {
         block_time_ms: u64,
         congestion: &CongestionController,
     ) -> Option<u64> {
+        let payment_due_ms = self.get_payment_due_time(block_time_ms, congestion);
+        payment_due_ms.into_iter().chain(self.get_tombstone_due_time()).min()
+    }
+
+    /// Placeholders wait until no submission is outstanding, so tombstones wait for them.
+    fn get_tombstone_due_time(&self) -> Option<u64> {
+        (!self.tombstone_queue.is_empty() && self.placeholder_queue.is_empty())
+            .then_some(self.tombstone_due_ms)
+    }
+
+    fn get_payment_due_time(
+        &self,
+        block_time_ms: u64,
+        congestion: &CongestionController,
+    ) -> Option<u64> {
         if !self.placeholder_queue.is_empty() {
             return self.submissions.is_empty().then_some(0);
         } else if self.submissions.values().next().is_some_and(|it| it.has_placeholders)
@@ -243,9 +298,16 @@ impl Pipeline {
         congestion: &mut CongestionController,
     ) -> Option<CommitJob> {
         self.get_due_time(now.block_time_ms, congestion).filter(|&due_ms| now.time_ms >= due_ms)?;
-        self.last_submission_ms = now.time_ms;
+        let has_tombstones = self.get_tombstone_due_time().is_some_and(|it| now.time_ms >= it);
+        match has_tombstones {
+            true => self.tombstone_due_ms = now.time_ms + VOID_INTERVAL_MS,
+            false => self.last_submission_ms = now.time_ms,
+        }
         let has_placeholders = !self.placeholder_queue.is_empty();
-        let (queue, (payment_count, byte_count)) = if has_placeholders {
+        let (queue, (payment_count, byte_count)) = if has_tombstones {
+            let payment_count = self.tombstone_queue.len().min(MAX_SUBMISSION_SIZE);
+            (&mut self.tombstone_queue, (payment_count, 0))
+        } else if has_placeholders {
             let payment_count = self.placeholder_queue.len().min(MAX_SUBMISSION_SIZE);
             (&mut self.placeholder_queue, (payment_count, 0))
         } else {
@@ -254,12 +316,16 @@ impl Pipeline {
             (&mut self.queue, size)
         };
         let id_tags: Vec<_> = queue.drain(..payment_count).collect();
-        congestion.record_submission(now.time_ms, byte_count, self.count_unordered_bytes());
+        let id_tags = if has_tombstones { id_tags } else { self.divert_voided(id_tags) };
+        if !has_tombstones {
+            congestion.record_submission(now.time_ms, byte_count, self.count_unordered_bytes());
+        }
         let (mut payments, mut invalid_tags) = (Vec::with_capacity(id_tags.len()), Vec::new());
         for id_tag in &id_tags {
             let pending = &self.payments[id_tag];
             match !has_placeholders && pending.needs_placeholder(policy.compiled.policy(), calendar)
             {
+                _ if has_tombstones => payments.push(create_tombstone(*member, *id_tag)),
                 true => invalid_tags.push(*id_tag),
                 false => payments.push(pending.tagged.clone()),
             }
@@ -294,7 +360,8 @@ impl Pipeline {
             group_keys,
             payments,
             invalid_tags,
-            has_placeholders,
+            has_placeholders: has_placeholders || has_tombstones,
+            void_terms: self.void_terms,
         })
     }
 

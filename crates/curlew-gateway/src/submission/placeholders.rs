@@ -5,8 +5,12 @@
 
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
-use curlew_messages::entry::TransactionRecord;
-use curlew_rules::{Currency, Payment, PublicTerms, SettlementDate, SizeClass};
+use curlew_messages::entry::{Tag, TransactionRecord};
+use curlew_messages::void::TOMBSTONE_TAG;
+use curlew_rules::{
+    Currency, MemberId, Payment, PaymentKeys, PublicTerms, SettlementDate, SizeClass,
+    TransactionKind,
+};
 
 use crate::tags::TaggedPayment;
 
@@ -14,6 +18,33 @@ use crate::tags::TaggedPayment;
 pub(crate) const CURRENCY: Currency = Currency(*b"XXX");
 /// The settlement date of a placeholder that only takes a position.
 pub(crate) const NO_PAYMENT_DATE: SettlementDate = SettlementDate(0);
+
+/// Returns the content of a placeholder that stands for no payment of `member`.
+pub(crate) fn create_empty_payment(member: MemberId) -> Payment {
+    Payment {
+        kind: TransactionKind::Payment,
+        member,
+        counterparty: member,
+        amount: 0,
+        currency: CURRENCY,
+        settlement_date: NO_PAYMENT_DATE,
+        screening_keys: PaymentKeys::default(),
+        id_digest: None,
+        size_class: SizeClass::Two,
+    }
+}
+
+/// Returns the payment whose placeholder ends the attempts of `id_tag`.
+pub(crate) fn create_tombstone(member: MemberId, id_tag: Tag) -> TaggedPayment {
+    TaggedPayment {
+        id_tag,
+        content_tag: TOMBSTONE_TAG,
+        base_content_tag: TOMBSTONE_TAG,
+        payment: create_empty_payment(member),
+        as_of: 0,
+        is_repetition_only: false,
+    }
+}
 
 /// Returns the placeholder of a payment that the policy does not permit.
 pub(crate) fn create_placeholder(tagged: &TaggedPayment) -> TransactionRecord {
@@ -25,10 +56,11 @@ pub(crate) fn create_placeholder(tagged: &TaggedPayment) -> TransactionRecord {
     TransactionRecord { id_tag, content_tag, terms, commitment: Digest([0; _]) }
 }
 
-/// Returns the state of an own transaction that has `state` on the ledger. The API rejects a currency
+/// Returns the state of an own transaction that has `content_tag`, and `state` on the ledger. The API rejects a currency
 /// without minor units, so only a placeholder is barred for one.
-pub(crate) fn explain_placeholder(state: PaymentState) -> PaymentState {
+pub(crate) fn explain_placeholder(content_tag: Tag, state: PaymentState) -> PaymentState {
     match state.get_refusal_reason() {
+        Some(_) if content_tag == TOMBSTONE_TAG => PaymentState::Refused(RefusalReason::Voided),
         Some(RefusalReason::UnknownCurrency) => PaymentState::Refused(RefusalReason::PolicyChanged),
         _ => state,
     }

@@ -156,7 +156,9 @@ impl VerdictQueries {
     /// Returns what to report for an accepted payment in `state`, which lacks a verdict, or `None` while the
     /// result is awaited. Unlike `verified_position`, it depends on no earlier payment.
     pub(super) fn get_state(&self, state: PaymentState) -> Option<PaymentState> {
-        let PaymentState::Accepted { position, policy_version, .. } = state else { return None };
+        let PaymentState::Accepted { position, policy_version, finality, .. } = state else {
+            return None;
+        };
         let (batch, queried) = self.batches.range(..=position).next_back()?;
         let index =
             Some((position - batch) as usize).filter(|&it| it < queried.committees.len())?;
@@ -166,7 +168,7 @@ impl VerdictQueries {
         // Only absent holders make a verdict unknown. A running ledger soon has what its witnesses store.
         let is_unknown = queried.deadline.is_none()
             && (queried.receipts.unreceipted - queried.votes.indices).contains(index);
-        is_unknown.then_some(PaymentState::VerdictUnknown { position, policy_version })
+        is_unknown.then_some(PaymentState::VerdictUnknown { position, policy_version, finality })
     }
 
     fn update_timeout_position(&mut self, now_ms: u64, next_position: u64) {

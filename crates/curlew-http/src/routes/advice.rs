@@ -68,7 +68,7 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
 /// can fail a payment that passed its first audit. In an array, an error affects only its own item.
 #[utoipa::path(post, path = "/v1/advice/verify", tag = "advice", params(AdviceVerificationQuery), request_body = Advices, responses(
     (status = 200, description = "The receipt of each advice that is valid and new", body = AdviceReceipts),
-    (status = 409, description = "The only advice was presented before, or the ledger has no verdict"),
+    (status = 409, description = "The only advice was presented before, the ledger has no verdict, or its payment is voided"),
     (status = 422, description = "The only advice's payment, certificate or verdict does not match, or its opening binds no `payment_id`"),
 ))]
 pub(crate) async fn verify_advices<B: GatewayBackend>(
@@ -88,12 +88,21 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
     let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
     let view = View::from_mark(results.iter().flatten().any(|it| it.reaudits.incomplete));
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
-        let VerifiedAdvice { is_new, policy_version, outcome, reaudits, binds_id } = verified;
+        let VerifiedAdvice { is_new, policy_version, outcome, finality, reaudits, binds_id } =
+            verified;
         if !is_new {
             return Err(Problem::from_replayed_advice(position).into());
         }
         let (verdicts, unbound_id) = (Some(outcome).into(), !binds_id);
-        Ok(AdviceReceipt { position, member, policy_version, verdicts, reaudits, unbound_id })
+        Ok(AdviceReceipt {
+            position,
+            member,
+            policy_version,
+            verdicts,
+            finality,
+            reaudits,
+            unbound_id,
+        })
     });
     let document = match items.is_array {
         true => AdviceReceipts::Many(describe_outcomes(receipts)),

@@ -123,6 +123,7 @@ async fn every_described_response_matches_server() {
         (post("/v1/payments/check", json!(payments[0])), 200),
         (post("/v1/payments/check", json!([payments[0], PaymentRecord::default()])), 200),
         (post("/v1/payments/check", json!(PaymentRecord::default())), 422),
+        (post("/v1/payments/void?timeout_ms=0", json!(["0", "2", "unknown", " "])), 200),
         (post("/v1/payments/lookup", json!(["0", "unknown"])), 200),
         (post("/v1/payments/lookup", json!(vec!["0"; 4097])), 413),
         (get("/v1/verdicts/stream?from=0&member=m01"), 200),

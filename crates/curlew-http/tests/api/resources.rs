@@ -36,6 +36,7 @@ async fn advice_needs_accepted_payment_and_verifies_once() {
     assert_eq!(
         receipt,
         AdviceReceipt {
+            finality: curlew_api::Finality::Final,
             position: 0,
             member,
             policy_version: POLICY_VERSION,

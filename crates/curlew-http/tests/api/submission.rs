@@ -18,7 +18,12 @@ use crate::support::*;
 type Changes = BoxStream<'static, Result<Vec<PaymentUpdate>, ClientError>>;
 
 fn build_accepted(position: u64, outcome: Option<Outcome>) -> PaymentState {
-    PaymentState::Accepted { position, policy_version: POLICY_VERSION, outcome }
+    PaymentState::Accepted {
+        position,
+        policy_version: POLICY_VERSION,
+        outcome,
+        finality: curlew_api::Finality::Final,
+    }
 }
 
 fn spawn_submission(
@@ -79,7 +84,7 @@ async fn one_payment_gets_one_object_after_acceptance() {
         json!({"well_formed": "pending", "counterparty_limit": "pending", "sanctions": "pending"});
     let expected = json!({
         "payment_id": "a", "status": "accepted", "position": 0, "policy_version": POLICY_VERSION,
-        "verdicts": verdicts,
+        "verdicts": verdicts, "finality": "final",
     });
     assert_eq!(read_json::<Value>(response).await, expected);
 }

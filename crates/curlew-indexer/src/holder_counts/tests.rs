@@ -86,7 +86,7 @@ impl Harness {
                 first_position: batch,
                 member: MemberId(0),
                 session: 1,
-                parts: vec![BatchPart { sequence: batch, size: BATCH_SIZE, entry_index: 0 }],
+                parts: vec![BatchPart::new(batch, BATCH_SIZE, 0)],
                 statements: Default::default(),
                 barred: Default::default(),
                 commitment_root: DIGEST,

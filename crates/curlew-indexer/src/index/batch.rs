@@ -6,8 +6,9 @@ use curlew_messages::block::BatchTerms;
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::void::Exclusions;
 use curlew_messages::{IndexSet, Outcomes};
-use curlew_rules::{BarReason, MemberId};
+use curlew_rules::{Finality, MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::{Row, Table};
@@ -42,8 +43,8 @@ pub struct BatchRecord {
     pub is_from_segment: bool,
     /// The parts of balance statements, which no listing shows.
     pub statements: IndexSet,
-    /// The transactions that the ledger never accepts. The last reason that has one applies to it.
-    pub barred: Vec<(BarReason, IndexSet)>,
+    /// The transactions that are barred or voided.
+    pub exclusions: Exclusions,
     /// The accepted transactions.
     pub accepted: IndexSet,
     /// Whether the others are refused.
@@ -76,12 +77,18 @@ impl BatchRecord {
     pub fn get_state(&self, position: u64) -> PaymentState {
         let index = (position - self.first_position) as usize;
         if self.written_off.contains(index) {
-            PaymentState::WrittenOff { position, policy_version: self.policy_version }
+            // No verdict can void it any more.
+            let finality = self.get_finality(index, Some(Outcome::PASS));
+            PaymentState::WrittenOff { position, policy_version: self.policy_version, finality }
         } else if self.accepted.contains(index) {
             let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
-            PaymentState::Accepted { position, policy_version, outcome }
+            let finality = self.get_finality(index, outcome);
+            PaymentState::Accepted { position, policy_version, outcome, finality }
+        } else if self.is_closed && self.exclusions.voids.voided.contains(index) {
+            PaymentState::Refused(RefusalReason::Voided)
         } else if self.is_closed {
-            let barred = self.barred.iter().rfind(|(_, indices)| indices.contains(index));
+            let barred =
+                self.exclusions.barred.iter().rfind(|(_, indices)| indices.contains(index));
             PaymentState::Refused(
                 barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0.into()),
             )
@@ -90,9 +97,22 @@ impl BatchRecord {
         }
     }
 
+    fn get_finality(&self, index: usize, outcome: Option<Outcome>) -> Finality {
+        match self.statements.contains(index) {
+            true => Finality::Final,
+            false => self.exclusions.voids.get_finality(index, outcome),
+        }
+    }
+
     /// Whether the transaction at `position`, which is in the batch, is a part of a statement.
     pub fn is_statement(&self, position: u64) -> bool {
         self.statements.contains((position - self.first_position) as usize)
+    }
+
+    pub(crate) fn add_height(&mut self, height: u64) {
+        if self.heights.last() != Some(&height) {
+            self.heights.push(height);
+        }
     }
 
     pub(crate) fn to_row(&self) -> Row {

@@ -55,6 +55,9 @@ pub(crate) struct MainPath<'a> {
     pub(crate) rule_versions: RuleVersions,
     /// The position that the next transaction gets.
     pub(crate) next_position: u64,
+    /// No checkpoint may reach this position, because its member can still void it.
+    pub(crate) first_voidable_position: Option<u64>,
+    pub(crate) void_window_ms: u64,
     /// By ascending position.
     pub(crate) unsettled: Vec<UnsettledBatch>,
     /// The first ones, as many as one write-off takes.

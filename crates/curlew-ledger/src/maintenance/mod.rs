@@ -32,7 +32,7 @@ use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
 use curlew_messages::maintenance::day::{BarReason, ClockReading, WallTime};
 use curlew_messages::maintenance::{
     Approval, ApprovalReceipt, ApprovalRequest, BlockRetention, DiskCounter, DiskReport,
-    MaintenanceEvent, Post, ReauditWindow, Schedule, Status, UnrecordedPart,
+    MaintenanceEvent, Post, ReauditWindow, Schedule, Status, UnrecordedPart, VoidWindow,
 };
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{IndexSet, Network, Outcomes};
@@ -86,6 +86,8 @@ struct Services {
     /// It runs in place of `checkpoints` while the blocks can be those of release 0.1.0.
     #[serde(with = "curlew_messages::codec::since_v3")]
     stuck_checkpoint: Option<StuckCheckpoint>,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    void_window: VoidWindow,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,10 +107,19 @@ pub(crate) struct Maintenance {
 
 impl Maintenance {
     pub(crate) fn new(parameters: Parameters) -> Self {
-        let Parameters { schedule, day_windows, block_retention_ms: block_retention, .. } =
-            parameters;
-        let services =
-            Services { days: Days::new(day_windows), block_retention, ..Services::default() };
+        let Parameters {
+            schedule,
+            day_windows,
+            block_retention_ms: block_retention,
+            void_window_ms: void_window,
+            ..
+        } = parameters;
+        let services = Services {
+            days: Days::new(day_windows),
+            block_retention,
+            void_window,
+            ..Services::default()
+        };
         let (jobs, fault_table, failure_detector, inventory, history_queries) = Default::default();
         Self {
             schedule,
@@ -124,6 +135,10 @@ impl Maintenance {
 
     pub(crate) fn block_retention(&self) -> BlockRetention {
         self.services.block_retention
+    }
+
+    pub(crate) fn void_window(&self) -> VoidWindow {
+        self.services.void_window
     }
 
     /// Returns the wall-clock time at the ledger time `now_ms`.
@@ -285,6 +300,7 @@ impl Maintenance {
             schedule: self.schedule,
             block_retention: self.block_retention(),
             reaudit_window: self.services.reaudit_window,
+            void_window: self.void_window(),
             campaigns: resharing.list_campaigns(),
             deferred_repairs: resharing.list_deferred_repairs(),
             leavers: self.services.membership.list_leavers(main_path.network, resharing),

@@ -13,7 +13,13 @@ use super::{Context, Services};
 
 impl Services {
     pub(super) fn get_settings(&self, context: &Context<'_>) -> Settings {
-        (context.schedule, self.days.windows, self.block_retention, self.reaudit_window)
+        (
+            context.schedule,
+            self.days.windows,
+            self.block_retention,
+            self.reaudit_window,
+            self.void_window,
+        )
     }
 
     /// Returns the positions of `request`. One without any bound covers only the re-audit window.
@@ -88,8 +94,13 @@ impl Services {
             Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
             Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
             Motion::ChangeSchedule(settings) => {
-                (context.schedule, self.days.windows, self.block_retention, self.reaudit_window) =
-                    Setting::apply_all(&settings, self.get_settings(context))?;
+                (
+                    context.schedule,
+                    self.days.windows,
+                    self.block_retention,
+                    self.reaudit_window,
+                    self.void_window,
+                ) = Setting::apply_all(&settings, self.get_settings(context))?;
                 Ok(None)
             }
             Motion::ChangeRoster(changes) => {

@@ -36,7 +36,7 @@ pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
         max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes,
         is_broadcast: entry.body.is_broadcast(),
         // The first blocks after a stall have the time of its start.
-        expires_in_stall: matches!(entry.body, EntryBody::Submission(_)),
+        expires_in_stall: entry.body.is_submission(),
     }
 }
 

@@ -115,6 +115,7 @@ impl SegmentProof {
         }
         let facts = ProvenFacts {
             verdict,
+            finality: batch.result.exclusions.voids.get_finality(index, Some(verdict.outcome)),
             member: batch.member,
             terms: self.terms,
             committee,

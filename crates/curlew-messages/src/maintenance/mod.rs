@@ -43,7 +43,9 @@ use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded, SignedSu
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::retirement::{RemainingRows, RetirementWait, VaultQuery, VaultReport};
 pub use self::round::count_firms_by_position;
-pub use self::schedule::{BlockRetention, DayWindows, ReauditWindow, Schedule, Setting, Settings};
+pub use self::schedule::{
+    BlockRetention, DayWindows, ReauditWindow, Schedule, Setting, Settings, VoidWindow,
+};
 pub use self::share_digest::ShareDigest;
 pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
 use crate::{AuditorId, FirmId};
@@ -190,6 +192,8 @@ pub struct Status {
     pub block_retention: BlockRetention,
     /// The re-audit window in force.
     pub reaudit_window: ReauditWindow,
+    /// The void window in force.
+    pub void_window: VoidWindow,
     /// The running campaigns, then the latest finished ones.
     pub campaigns: Vec<CampaignStatus>,
     /// The recorded losses and corruption whose campaigns have not started.

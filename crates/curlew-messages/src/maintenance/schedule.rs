@@ -121,8 +121,35 @@ impl BlockRetention {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReauditWindow(pub Option<u64>);
 
+/// How long after its ordering a member can void a voidable payment, in milliseconds of ledger time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoidWindow(pub u64);
+
+impl Default for VoidWindow {
+    fn default() -> Self {
+        // SEPA Instant gives a payment 10 s.
+        Self(15_000)
+    }
+}
+
+impl VoidWindow {
+    /// Every member's checkpoints wait for the window, and a breach must show within 60 s.
+    const MAX_MS: u64 = 30_000;
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn validate(self) -> Result<(), String> {
+        if self.0 > Self::MAX_MS {
+            return Err(format!("void_window_ms is {}, expected at most {}", self.0, Self::MAX_MS));
+        }
+        check_duration("void_window_ms", Some(self.0))
+    }
+}
+
 /// All that [`Setting`]s change.
-pub type Settings = (Schedule, Option<DayWindows>, BlockRetention, ReauditWindow);
+pub type Settings = (Schedule, Option<DayWindows>, BlockRetention, ReauditWindow, VoidWindow);
 
 /// A new value for one field of the [`Settings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +174,8 @@ pub enum Setting {
     ReauditWindow(
         #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] Option<u64>,
     ),
+    /// The [`VoidWindow`].
+    VoidWindow(#[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] u64),
 }
 
 impl Setting {
@@ -156,7 +185,7 @@ impl Setting {
     /// Returns the current values with `settings` applied, if the result is valid.
     pub fn apply_all(
         settings: &[Self],
-        (mut schedule, mut windows, mut block_retention, mut reaudit_window): Settings,
+        (mut schedule, mut windows, mut block_retention, mut reaudit_window, mut void_window): Settings,
     ) -> Result<Settings, String> {
         for &setting in settings {
             match setting {
@@ -171,6 +200,7 @@ impl Setting {
                 Self::FutureDays(value) => windows.get_or_insert_default().future_day_count = value,
                 Self::BlockRetention(value) => block_retention.0 = value,
                 Self::ReauditWindow(value) => reaudit_window.0 = value,
+                Self::VoidWindow(value) => void_window.0 = value,
             }
         }
         schedule
@@ -178,7 +208,8 @@ impl Setting {
             .and(windows.unwrap_or_default().validate())
             .and(check_duration("block_retention_ms", block_retention.0))
             .and(check_duration("reaudit_window_ms", reaudit_window.0))
-            .map(|()| (schedule, windows, block_retention, reaudit_window))
+            .and(void_window.validate())
+            .map(|()| (schedule, windows, block_retention, reaudit_window, void_window))
     }
 }
 

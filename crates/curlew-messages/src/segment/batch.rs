@@ -5,16 +5,15 @@ use std::ops::Range;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{Digest, merkle};
-use curlew_rules::{BarReason, MemberId, Outcome};
+use curlew_rules::{MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::{CertifiedSegment, RowVerdict};
 use crate::block::CertifiedEvent;
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::day::WallTime;
-use crate::{
-    AuditorId, CertificateError, Draw, IndexSet, MAX_BATCH_SIZE, Network, Outcomes, codec,
-};
+use crate::void::Exclusions;
+use crate::{AuditorId, CertificateError, Draw, IndexSet, Network, Outcomes, codec};
 
 /// What the batches of one block have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,9 +39,9 @@ pub struct OrderingBlock {
 pub struct BatchResult {
     /// The parts of balance statements.
     pub statements: IndexSet,
-    /// The transactions that were barred. The last reason that has one applies to it.
-    #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_SIZE, _, _>")]
-    pub barred: Vec<(BarReason, IndexSet)>,
+    /// The transactions that were barred or voided.
+    #[serde(rename = "barred")]
+    pub exclusions: Exclusions,
     /// The accepted transactions. The others are refused.
     pub accepted: IndexSet,
     /// The seats that were never acknowledged.

@@ -21,7 +21,7 @@ use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_proof::{CompiledPolicy, Opening};
-use curlew_rules::{MemberId, Outcome, Payment};
+use curlew_rules::{Finality, MemberId, Outcome, Payment};
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
@@ -42,17 +42,30 @@ struct ReceivedAdvice {
     certificate: Option<TransactionCertificate>,
 }
 
+impl ReceivedAdvice {
+    fn get_claimed_finality(&self) -> Option<Finality> {
+        Some(self.certificate.as_ref()?.claims().finality.unwrap_or_default())
+    }
+
+    /// Whether only the gateway's own record of the batch can complete the advice.
+    fn needs_batch(&self) -> bool {
+        !self.proof.inclusion.is_empty() || self.get_claimed_finality() == Some(Finality::Voidable)
+    }
+}
+
 /// An advice with what the ledger ordered at its position, and the verdict that it recorded.
 struct LocatedAdvice {
     advice: ReceivedAdvice,
     transaction: AdvisedTransaction,
     outcome: Outcome,
+    finality: Finality,
 }
 
 /// An advice that opens its transaction, whose verdict is right.
 struct ValidAdvice {
     transaction: AdvisedTransaction,
     outcome: Outcome,
+    finality: Finality,
     binds_id: bool,
 }
 
@@ -75,23 +88,34 @@ pub(super) async fn verify_advices(
     };
     let advices: Vec<Result<_, BackendError>> =
         run_blocking(|| Ok(advices.into_iter().map(receive_advice).collect())).await?;
-    let proofs = advices.iter().flatten().map(|advice| &advice.proof);
-    let compact =
-        Vec::from_iter(proofs.filter(|it| !it.inclusion.is_empty()).map(|it| it.position));
-    let (logged, indexed) = repeat_until_stable(
-        || async { Ok(backend.read_index(Index::get_coverage).await?.get_first_position()) },
-        || async {
-            let first_position = wait_for_batches(backend, &compact).await?;
-            let expired = compact.iter().copied().filter(|&it| it < first_position).collect();
-            let positions = advices.iter().flatten().map(|advice| advice.proof.position);
-            let unexpired = positions.filter(|&it| it >= first_position).collect();
-            Ok((
-                find_transactions(backend, expired).await?,
-                wait_for_verdicts(backend, unexpired).await?,
-            ))
-        },
-    )
-    .await?;
+    let incomplete = advices.iter().flatten().filter(|advice| advice.needs_batch());
+    let incomplete = Vec::from_iter(incomplete.map(|advice| advice.proof.position));
+    let look_up = || {
+        repeat_until_stable(
+            || async { Ok(backend.read_index(Index::get_coverage).await?.get_first_position()) },
+            || async {
+                let first_position = wait_for_batches(backend, &incomplete).await?;
+                let expired =
+                    incomplete.iter().copied().filter(|&it| it < first_position).collect();
+                let positions = advices.iter().flatten().map(|advice| advice.proof.position);
+                let unexpired = positions.filter(|&it| it >= first_position).collect();
+                Ok((
+                    find_transactions(backend, expired).await?,
+                    wait_for_verdicts(backend, unexpired).await?,
+                ))
+            },
+        )
+    };
+    let (mut logged, mut indexed) = look_up().await?;
+    // The ledger may have had a void, or the end of the window, before this request.
+    let is_voidable = |(&position, result): (&u64, &Result<(Arc<BatchRecord>, _), _>)| {
+        result
+            .as_ref()
+            .is_ok_and(|it| it.0.get_state(position).get_finality() == Some(Finality::Voidable))
+    };
+    if indexed.iter().any(is_voidable) && backend.wait_for_query(query_id).await.is_ok() {
+        (logged, indexed) = look_up().await?;
+    }
     let (mut results, mut by_policy) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (index, advice) in advices.into_iter().enumerate() {
         match async { locate_advice(backend, advice?, &indexed, &logged).await }.await {
@@ -111,22 +135,25 @@ pub(super) async fn verify_advices(
     }
     results.sort_by_key(|&(index, _)| index);
     let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
-    let transactions: LoggedTransactions =
-        valid.map(|it| (it.transaction.position, (it.transaction, it.outcome))).collect();
+    // The log has no finality, so it keeps only the transactions of final payments.
+    let transactions = BTreeMap::from_iter(valid.map(|it| {
+        let is_final = it.finality == Finality::Final;
+        (it.transaction.position, is_final.then_some((it.transaction, it.outcome)))
+    }));
     let (reaudits, presentations) = tokio::join!(
         read_reaudits(backend, transactions.keys().copied().collect(), query_id),
         accept_positions(backend, transactions, idempotency_key),
     );
     let mut presentations = presentations?;
     let describe_result = |(_, result): (_, Result<ValidAdvice, BackendError>)| {
-        let ValidAdvice { transaction, outcome, binds_id } = result?;
+        let ValidAdvice { transaction, outcome, finality, binds_id } = result?;
         let AdvisedTransaction { position, policy_version, .. } = transaction;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
         // A second advice for one position is a replay, within a request too.
         let is_new = std::mem::take(presentation.as_mut().map_err(|error| error.clone())?);
         let unknown = LatestReaudits { incomplete: true, ..Default::default() };
         let reaudits = reaudits.get(&position).copied().unwrap_or(unknown);
-        Ok(VerifiedAdvice { is_new, policy_version, outcome, reaudits, binds_id })
+        Ok(VerifiedAdvice { is_new, policy_version, outcome, finality, reaudits, binds_id })
     };
     Ok(results.into_iter().map(describe_result).collect())
 }
@@ -179,14 +206,14 @@ where
 /// Records `transactions` as accepted, and returns whether each is new or has the same `idempotency_key`.
 async fn accept_positions(
     backend: &Backend,
-    transactions: LoggedTransactions,
+    transactions: BTreeMap<u64, Option<(AdvisedTransaction, Outcome)>>,
     idempotency_key: Option<String>,
 ) -> Result<BTreeMap<u64, Result<bool, BackendError>>, BackendError> {
     let first_key = &*backend.keys.first;
-    let create_request = |(&position, &transaction)| Request::AcceptAdvice {
+    let create_request = |(&position, &transaction): (_, &Option<_>)| Request::AcceptAdvice {
         position,
         key_tag: idempotency_key.as_ref().map(|key| derive_key_tag(first_key, key, position)),
-        transaction: Some(seal_transaction(first_key, transaction)),
+        transaction: transaction.map(|it| seal_transaction(first_key, it)),
     };
     let requests = transactions.iter().map(create_request).collect();
     let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
@@ -222,6 +249,19 @@ async fn locate_advice(
         }
         result => result?,
     };
+    let indexed_finality = indexed.as_ref().and_then(|it| it.0.get_state(position).get_finality());
+    let finality = match (indexed_finality, advice.get_claimed_finality()) {
+        (Some(finality), _) => finality,
+        (None, Some(Finality::Voidable)) if !logged.contains_key(&position) => {
+            return Err(BackendError::Mismatch(format!(
+                "the advice's certificate is from within the void window, and position {position} is \
+                 older than the gateway's index; ask the sender for a new advice"
+            )));
+        }
+        (None, Some(Finality::Voided)) => Finality::Voided,
+        // Only a position from before any void has neither a certificate nor a logged transaction.
+        (None, _) => Finality::Final,
+    };
     let (transaction, outcome) = match (&advice.certificate, indexed) {
         // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
         (Some(certificate), Some((_, outcome))) => {
@@ -245,7 +285,7 @@ async fn locate_advice(
             ))
         })?,
     };
-    Ok(LocatedAdvice { advice, transaction, outcome })
+    Ok(LocatedAdvice { advice, transaction, outcome, finality })
 }
 
 /// Returns the transaction at `position` of `batch`, if `inclusion` is its leaf and the proof of it.
@@ -265,7 +305,7 @@ fn verify_inclusion(
 fn check_advice(
     network: &Network,
     policy: &CompiledPolicy,
-    LocatedAdvice { advice, transaction, outcome }: LocatedAdvice,
+    LocatedAdvice { advice, transaction, outcome, finality }: LocatedAdvice,
     allow_unbound_id: bool,
 ) -> Result<ValidAdvice, BackendError> {
     let describe_mismatch = |error: AdviceError| BackendError::Mismatch(error.to_string());
@@ -275,9 +315,13 @@ fn check_advice(
         .map_err(describe_mismatch)?;
     (transaction.check_verdict(policy, &payment, outcome))
         .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
+    // A program that credits a payment on a receipt must get none for a voided one.
+    if finality == Finality::Voided {
+        return Err(BackendError::Voided);
+    }
     let binds_id = opening.binds_payment_id();
     (binds_id || allow_unbound_id)
-        .then_some(ValidAdvice { transaction, outcome, binds_id })
+        .then_some(ValidAdvice { transaction, outcome, finality, binds_id })
         .ok_or(BackendError::UnboundAdvice)
 }
 

@@ -294,6 +294,18 @@ impl GatewayBackend for Backend {
         Ok(states.into_iter().map(|state| state.map(&mut join_reaudits)).collect())
     }
 
+    async fn void_payments(
+        &self,
+        payment_ids: &[String],
+    ) -> Result<Vec<PaymentState>, BackendError> {
+        let derive_tag = |id: &String| derive_id_tag(&self.identity.network, &self.keys, id);
+        let id_tags = Vec::from_iter(payment_ids.iter().map(derive_tag));
+        let request = Request::VoidPayments(id_tags.clone());
+        self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
+        let convert = |_: &mut _, it| if let Response::Voided(it) = it { Some(it) } else { None };
+        self.execute_request(request, convert).await
+    }
+
     async fn list_policy_versions(&self) -> Result<Vec<PolicyVersion>, BackendError> {
         self.prove_recency(RecencyQuery::Immediate).await?;
         let network = self.driver.get_network();

@@ -131,7 +131,11 @@ async fn serve_gateway(
     let replicas = config.to_replica_config()?;
     let mut gateway =
         Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?
-            .with_size_class(config.size_class);
+            .with_size_class(config.size_class)
+            .with_void_terms(curlew_messages::void::VoidTerms {
+                void_if_failed: config.void_if_failed,
+                voidable: config.voidable,
+            });
     if let Some(rate) = config.uplink_megabits_per_second {
         gateway.set_uplink_rate(rate.get());
     }

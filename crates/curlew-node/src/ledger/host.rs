@@ -15,7 +15,7 @@ use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::block::SignedResult;
 use curlew_messages::codec;
 use curlew_messages::diagnosis::Diagnosis;
-use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::upgrade::{DisputedResult, VersionReport};
 use curlew_messages::{FirmId, Network, NodeId, ProtocolVersion};
@@ -140,7 +140,7 @@ impl Host for ProcessHost {
 
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
         let is_submission =
-            || matches!(codec::decode(&entry), Ok(Entry { body: EntryBody::Submission(_), .. }));
+            || codec::decode::<Entry>(&entry).is_ok_and(|it| it.body.is_submission());
         let is_open = self.time_gate.lock().is_open(std::time::Instant::now());
         (is_open || !is_submission()) && self.consensus.submit_from(entry, source).is_ok()
     }

@@ -134,6 +134,8 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
             thread_count: get_default_thread_count(),
             size_class: SizeClass::DEFAULT,
             uplink_megabits_per_second: None,
+            void_if_failed: false,
+            voidable: false,
             replicas: (gateways.len() > 1).then(|| ReplicaAddresses {
                 index,
                 listen_address: link.listen_address,

@@ -50,6 +50,7 @@ mod substitutes;
 mod support;
 mod suspension;
 mod tunnels;
+mod voids;
 mod wall_clock;
 mod witness_rules;
 mod witnesses;

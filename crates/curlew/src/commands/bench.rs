@@ -49,6 +49,15 @@ pub struct BenchArguments {
     /// Also report latency and gaps between verdicts for each second
     #[arg(long)]
     timeline: bool,
+    /// Void this fraction of the payments after their verdicts. The gateways need the setting voidable
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
+    void_fraction: f64,
+}
+
+fn parse_fraction(text: &str) -> anyhow::Result<f64> {
+    let fraction = text.parse()?;
+    ensure!((0.0..=1.0).contains(&fraction), "expected a number from 0 to 1");
+    Ok(fraction)
 }
 
 pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> anyhow::Result<()> {
@@ -69,6 +78,7 @@ pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> any
         size_class: arguments.screening_keys,
         sender: sender.or(gateways.get_only_member()),
         has_timeline: arguments.timeline,
+        void_fraction: arguments.void_fraction,
     };
     let state =
         retry_request(options.timeout, async || read_initial_state(&gateways).await).await?;

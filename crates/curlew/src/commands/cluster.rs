@@ -63,6 +63,12 @@ pub struct UpArguments {
     /// and a change restarts its gateways [default: 12]
     #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
     size_class: Option<SizeClass>,
+    /// Void every payment that fails a rule. The cluster keeps the value, and a change restarts its gateways
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    void_if_failed: Option<bool>,
+    /// Let every member void its payments within the void window, likewise
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    voidable: Option<bool>,
     #[command(flatten)]
     policy: PolicyArguments,
     #[command(flatten)]
@@ -161,8 +167,10 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     if let Some(round_trip_ms) = arguments.round_trip_ms {
         cluster.set_round_trip_ms(round_trip_ms).await?;
     }
-    if let Some(size_class) = arguments.size_class {
-        cluster.set_size_class(size_class).await?;
+    let UpArguments { size_class, void_if_failed, voidable, .. } = *arguments;
+    let settings = crate::cluster::GatewaySettings { size_class, void_if_failed, voidable };
+    if settings != Default::default() {
+        cluster.set_gateway_settings(settings).await?;
     }
     cluster.start_all_nodes(update).await?;
     if !arguments.schedule.is_empty() || cluster.genesis().parameters.day_windows.is_none() {

@@ -19,7 +19,7 @@ use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
 use crate::reaudit_marks::report_marks;
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "member",
     "payment_id",
     "status",
@@ -29,11 +29,12 @@ const COLUMNS: [&str; 11] = [
     "sanctions",
     "counterparty_limit_reaudit",
     "sanctions_reaudit",
+    "finality",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 9;
+const FIRST_JSON_COLUMN: usize = 10;
 const CHUNK_ID_COUNT: usize = 1024;
 
 #[derive(Args)]
@@ -109,6 +110,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
                 verdicts.map(|it| it.sanctions).into(),
                 reaudits.counterparty_limit.map(|latest| latest.verdict).into(),
                 reaudits.sanctions.map(|latest| latest.verdict).into(),
+                state.and_then(PaymentState::get_finality).into(),
                 limit_marks.into(),
                 sanctions_marks.into(),
             ];

@@ -33,6 +33,7 @@ mod statement_periods;
 mod statement_signs;
 mod verdicts;
 mod verify;
+mod void;
 mod web;
 mod write_off;
 
@@ -112,6 +113,8 @@ enum Command {
     Check(check::CheckArguments),
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
+    /// Void payments, so that they count toward no daily total
+    Void(void::VoidArguments),
     /// Check a payments or balances file without a cluster and print what it holds
     Validate(payments::ValidateArguments),
     /// List accepted transactions and their verdicts in ledger order
@@ -217,6 +220,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Genesis(command) => deployment::run_genesis_command(command, output),
         Command::Check(arguments) => check::run_check(arguments, table).await,
         Command::Submit(arguments) => payments::run_submit(arguments, table).await,
+        Command::Void(arguments) => void::run_void(arguments, table).await,
         Command::Validate(arguments) => payments::run_validate(arguments, table).await,
         Command::Verdicts(arguments) => verdicts::run_verdicts(arguments, table).await,
         Command::Certificate(arguments) => certificate::run_export(arguments, json).await,

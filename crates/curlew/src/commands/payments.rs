@@ -23,7 +23,7 @@ use crate::submit::{
     PaymentReport, SubmitOptions, check_file, is_repetition, retry_request, submit_file,
 };
 
-const SUBMIT_COLUMNS: [&str; 12] = [
+const SUBMIT_COLUMNS: [&str; 13] = [
     "member",
     "payment_id",
     "status",
@@ -31,6 +31,7 @@ const SUBMIT_COLUMNS: [&str; 12] = [
     "well_formed",
     "counterparty_limit",
     "sanctions",
+    "finality",
     "reason",
     "policy_version",
     "accept_ms",
@@ -39,7 +40,7 @@ const SUBMIT_COLUMNS: [&str; 12] = [
 ];
 
 /// The number of leading [`SUBMIT_COLUMNS`] that CSV has. A table also has `reason`.
-const SUBMIT_CSV_COLUMN_COUNT: usize = 7;
+const SUBMIT_CSV_COLUMN_COUNT: usize = 8;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -143,6 +144,7 @@ fn build_submit_row<'a>(
         verdicts.well_formed.into(),
         verdicts.counterparty_limit.into(),
         verdicts.sanctions.into(),
+        report.state.get_finality().into(),
         report.state.get_refusal_reason().into(),
         report.state.get_policy_version().into(),
         report.accept_latency.map(to_milliseconds).into(),

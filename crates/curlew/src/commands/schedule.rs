@@ -49,6 +49,9 @@ pub struct ScheduleOptions {
     /// How long ledger nodes keep blocks that a certified segment replaces, such as 7d, or unlimited
     #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
     block_retention: Option<OptionalDuration<u64>>,
+    /// How long a member can void a voidable payment, such as 15s; at most 30s
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    void_window: Option<u64>,
     /// The time after a date's 00:00 UTC at which it is cut off and starts to close, such as 26h,
     /// or never
     #[arg(long, value_name = "DURATION", value_parser = parse_minutes)]
@@ -104,6 +107,7 @@ pub fn describe_schedule(status: &Status) -> serde_json::Value {
     let settings = status.schedule.list_settings().into_iter().chain([
         Setting::BlockRetention(status.block_retention.0),
         Setting::ReauditWindow(status.reaudit_window.0),
+        Setting::VoidWindow(status.void_window.0),
         Setting::StatementWindow(windows.statement_window_ms),
         Setting::PastDays(windows.past_day_count),
         Setting::FutureDays(windows.future_day_count),
@@ -150,10 +154,11 @@ impl ScheduleOptions {
             parameters.day_windows,
             parameters.block_retention_ms,
             Default::default(),
+            parameters.void_window_ms,
         );
-        let (schedule, day_windows, block_retention_ms, _) =
+        let (schedule, day_windows, block_retention_ms, _, void_window_ms) =
             Setting::apply_all(&self.list_settings(), current).map_err(anyhow::Error::msg)?;
-        Ok(Parameters { schedule, day_windows, block_retention_ms, ..parameters })
+        Ok(Parameters { schedule, day_windows, block_retention_ms, void_window_ms, ..parameters })
     }
 
     /// Whether no value was given.
@@ -180,6 +185,7 @@ impl ScheduleOptions {
             self.refresh_interval.map(|it| Setting::RefreshInterval(it.0)),
             self.retention.map(|it| Setting::Retention(it.0)),
             self.block_retention.map(|it| Setting::BlockRetention(it.0)),
+            self.void_window.map(Setting::VoidWindow),
             self.day_cut_off.map(|it| Setting::DayCutOff(it.0)),
             self.statement_window.map(Setting::StatementWindow),
             self.date_window_back.map(|it| Setting::PastDays(it.0)),

@@ -21,7 +21,7 @@ use crate::ledger_listing::LedgerListing;
 use crate::output::{Cell, Format, RowWriter};
 use crate::reaudit_marks::report_marks;
 
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 16] = [
     "position",
     "member",
     "well_formed",
@@ -32,6 +32,7 @@ const COLUMNS: [&str; 15] = [
     "settlement_date",
     "currency",
     "time",
+    "finality",
     "policy_version",
     "counterparty_limit_reaudit_version",
     "sanctions_reaudit_version",
@@ -39,7 +40,7 @@ const COLUMNS: [&str; 15] = [
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 10;
+const FIRST_JSON_COLUMN: usize = 11;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -130,6 +131,7 @@ fn format_row<T>(
         date.as_deref().into(),
         currency.as_deref().into(),
         time.as_deref().into(),
+        transaction.finality.into(),
         transaction.policy_version.into(),
         counterparty_limit.map(|latest| latest.policy_version).into(),
         sanctions.map(|latest| latest.policy_version).into(),

@@ -26,7 +26,7 @@ use crate::bulk::{Documents, read_documents};
 use crate::output::{Cell, Format, RowWriter, print_object};
 
 /// The fields of a row. Each kind of certificate has some of the claims among them.
-const COLUMNS: [&str; 21] = [
+const COLUMNS: [&str; 22] = [
     "index",
     "valid",
     "position",
@@ -48,6 +48,7 @@ const COLUMNS: [&str; 21] = [
     "written_off",
     "earlier_key_encoding",
     "stored_keys_only",
+    "finality",
 ];
 
 /// The claims that identify a verdict. Two certificates of one verdict can have different signers.

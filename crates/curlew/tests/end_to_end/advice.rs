@@ -71,7 +71,7 @@ fn advice_opens_only_its_own_payment_and_only_once() {
         "well_formed": "pass", "counterparty_limit": "pass", "sanctions": "pass",
         "counterparty_limit_reaudit": null, "sanctions_reaudit": null,
         "counterparty_limit_reaudit_marks": null, "sanctions_reaudit_marks": null,
-        "reaudits_incomplete": false, "unbound_id": false,
+        "reaudits_incomplete": false, "unbound_id": false, "finality": "final",
     }]);
     assert_eq!(receipt, expected);
 

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use crate::harness::{TestCluster, select_columns};
 
-const RESULT_COLUMNS: [&str; 7] = [
+const RESULT_COLUMNS: [&str; 8] = [
     "member",
     "payment_id",
     "status",
@@ -13,6 +13,7 @@ const RESULT_COLUMNS: [&str; 7] = [
     "well_formed",
     "counterparty_limit",
     "sanctions",
+    "finality",
 ];
 
 #[test]

@@ -52,4 +52,5 @@ mod statement_order;
 mod statements;
 mod totals;
 mod verdicts;
+mod voids;
 mod write_off;

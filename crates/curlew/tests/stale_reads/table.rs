@@ -36,6 +36,7 @@ pub const REQUESTS: &[(&str, &str, Option<&str>, &str)] = &[
 /// The endpoints that write, that read only the gateway's own payments, or whose answer is constant.
 pub const OTHER_ENDPOINTS: &[&str] = &[
     "post /v1/payments",
+    "post /v1/payments/void",
     "post /v1/statements",
     "post /v1/advice",
     "post /v1/viewer-tokens",
@@ -114,6 +115,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "gateway run",
     "gateway restore-advices",
     "submit",
+    "void",
     "statement submit",
     "advice create",
     "validate",

@@ -5,7 +5,7 @@ mod operations;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use curlew_api::RefusalReason;
+use curlew_api::{Finality, RefusalReason};
 use curlew_http::{ListedTransaction, PaymentState};
 use curlew_rules::{MemberId, Outcome, Payment, Policy};
 use tokio::sync::{mpsc, watch};
@@ -88,7 +88,12 @@ impl TestBackend {
                 return None;
             };
             let position = state.append_transaction(payment.member, None);
-            Some(PaymentState::Accepted { position, policy_version: POLICY_VERSION, outcome: None })
+            Some(PaymentState::Accepted {
+                position,
+                policy_version: POLICY_VERSION,
+                outcome: None,
+                finality: Finality::Final,
+            })
         });
     }
 
@@ -104,13 +109,14 @@ impl TestBackend {
     pub fn decide_payments(&self, count: usize) {
         self.advance_payments(count, |state, index| {
             let entry = &state.entries[index];
-            let PaymentState::Accepted { position, policy_version, outcome: None } = entry.state
+            let PaymentState::Accepted { position, policy_version, outcome: None, finality } =
+                entry.state
             else {
                 return None;
             };
             let outcome = Some(self.policy.evaluate(&entry.payment).unwrap());
             state.transactions[position as usize / 2].outcome = outcome;
-            Some(PaymentState::Accepted { position, policy_version, outcome })
+            Some(PaymentState::Accepted { position, policy_version, outcome, finality })
         });
     }
 

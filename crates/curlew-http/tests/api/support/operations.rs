@@ -135,6 +135,19 @@ impl GatewayBackend for TestBackend {
         ))
     }
 
+    /// A pending payment stays so until the test decides it.
+    async fn void_payments(
+        &self,
+        payment_ids: &[String],
+    ) -> Result<Vec<PaymentState>, BackendError> {
+        let state = self.lock_state();
+        let get_state = |id| match state.indices_by_id.get(id).map(|&it| state.entries[it].state) {
+            None | Some(PaymentState::Refused(_)) => PaymentState::Refused(RefusalReason::Voided),
+            Some(state) => state,
+        };
+        Ok(payment_ids.iter().map(get_state).collect())
+    }
+
     async fn get_payments(
         &self,
         payment_ids: &[String],
@@ -324,6 +337,7 @@ impl GatewayBackend for TestBackend {
             }
             let is_new = state.presented_positions.insert(position);
             Ok(VerifiedAdvice {
+                finality: Default::default(),
                 is_new,
                 policy_version: POLICY_VERSION,
                 outcome: Outcome::PASS,

@@ -95,6 +95,7 @@ fn convert_services<'de, D: Deserializer<'de>>(source: D) -> Result<super::Servi
         write_offs: Default::default(),
         block_retention: Default::default(),
         reaudit_window: Default::default(),
+        void_window: Default::default(),
         stuck_checkpoint,
     })
 }

@@ -40,6 +40,7 @@ pub(crate) struct State {
 impl From<State> for crate::State {
     fn from(old: State) -> Self {
         Self {
+            voids: Default::default(),
             now: old.now,
             clock: old.clock,
             next_position: old.next_position,

@@ -206,7 +206,12 @@ impl Checkpoints {
                     || days.has_unreported_date(policy)
                     || age_ms >= context.schedule.checkpoint_interval_ms && has_work(policy)
             });
-        if self.windows.needs_seal(context.next_position, age_ms, is_due) {
+        // A window then waits for its void windows, which count toward the interval.
+        let interval_ms = context.schedule.checkpoint_interval_ms;
+        let is_early_seal_due = context.first_voidable_position.is_some()
+            && age_ms >= interval_ms.saturating_sub(context.void_window_ms).max(interval_ms / 3)
+            && self.windows.can_seal_early(context.next_position);
+        if is_early_seal_due || self.windows.needs_seal(context.next_position, age_ms, is_due) {
             self.windows.seal(context.next_position);
             self.sealed_ms = context.now.time_ms;
         }
@@ -214,7 +219,12 @@ impl Checkpoints {
 
     fn plan_checkpoint(&mut self, context: &Context<'_>, days: &Days) {
         let Some(policy) = context.policy else { return };
-        let Some(start) = self.windows.take_settled(context.get_settled_end()) else { return };
+        let end =
+            context.get_settled_end().min(context.first_voidable_position.unwrap_or(u64::MAX));
+        let Some(start) = self.windows.take_settled(end) else { return };
+        if context.network.protocol().has_voids {
+            self.windows.extend_taken(start, end);
+        }
         self.task =
             Some(self.create_task(context, days, start..self.windows.start.position, policy));
     }

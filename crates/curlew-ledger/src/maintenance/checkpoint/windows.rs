@@ -14,6 +14,8 @@ const MAX_LENGTH: u64 = 1 << 25;
 /// The most positions of a window that are unsettled, refused or ill-formed. It bounds the set of
 /// skipped positions in a block result to 1.5 MB for each window.
 const MAX_UNCOUNTED_LENGTH: u64 = 1 << 21;
+/// While a checkpoint is stuck, no further window is sealed early. Each has a count in every group.
+const MAX_EARLY_SEAL_COUNT: usize = 128;
 
 /// A point between two batches.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,6 +57,17 @@ impl Windows {
             || length >= MIN_FULL_LENGTH && age_ms >= MAX_DURATION_MS
             || length >= MAX_LENGTH
             || length - self.open_count >= MAX_UNCOUNTED_LENGTH
+    }
+
+    /// Whether a window may end at `next_position` although no checkpoint is due.
+    pub(super) fn can_seal_early(&self, next_position: u64) -> bool {
+        self.sealed.len() < MAX_EARLY_SEAL_COUNT
+            && next_position > self.sealed.back().map_or(self.start.position, |&(end, _)| end)
+    }
+
+    /// Adds the following short windows below `settled_end` to the one that was taken from `start`.
+    pub(super) fn extend_taken(&mut self, start: u64, settled_end: u64) {
+        while self.take_settled(settled_end.min(start + MAX_UNCOUNTED_LENGTH)).is_some() {}
     }
 
     /// Returns the start of the window of the unsettled batch at `first_position`.

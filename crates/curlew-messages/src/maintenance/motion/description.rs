@@ -237,6 +237,7 @@ impl Setting {
             Self::BlockRetention(it) => ("block_retention", format_duration(it)),
             Self::ReauditWindow(None) => ("reaudit_window", "unlimited".into()),
             Self::ReauditWindow(it) => ("reaudit_window", format_duration(it)),
+            Self::VoidWindow(it) => ("void_window", format_duration(Some(it))),
             Self::PastDays(count) => ("date_window_back", format_days(count)),
             Self::FutureDays(count) => ("date_window_ahead", format_days(count)),
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use curlew_client::api::{
-    Advice, AdviceReceipt, AdviceVerificationQuery, Problem, ProblemKind, Verdict, json,
+    Advice, AdviceReceipt, AdviceVerificationQuery, Finality, Problem, ProblemKind, Verdict, json,
 };
 use curlew_client::{Client, ClientError};
 use futures::StreamExt;
@@ -22,7 +22,7 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::reaudit_marks::report_marks;
 
-const RECEIPT_COLUMNS: [&str; 13] = [
+const RECEIPT_COLUMNS: [&str; 14] = [
     "position",
     "member",
     "valid",
@@ -34,13 +34,14 @@ const RECEIPT_COLUMNS: [&str; 13] = [
     "sanctions_reaudit",
     "reaudits_incomplete",
     "unbound_id",
+    "finality",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// The result of a single advice lacks this column.
 const ERROR_COLUMN: usize = 6;
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 11;
+const FIRST_JSON_COLUMN: usize = 12;
 
 /// A request waits up to 500 ms for the gateway's next proof of recency.
 const REQUEST_CONCURRENCY: usize = 16;
@@ -94,6 +95,7 @@ impl ReceiptRow {
             reaudits.sanctions.map(|latest| latest.verdict).into(),
             receipt.map(|it| it.reaudits.incomplete).into(),
             receipt.map(|it| it.unbound_id).into(),
+            self.result.as_ref().map_or_else(|it| it.finality, |it| Some(it.finality)).into(),
             limit_marks.into(),
             sanctions_marks.into(),
         ]
@@ -101,7 +103,12 @@ impl ReceiptRow {
 
     /// Warns of what a reader of only the first audit's columns would miss.
     fn print_warnings(&self) {
-        let Ok(AdviceReceipt { position, reaudits, .. }) = self.result else { return };
+        let Ok(AdviceReceipt { position, reaudits, finality, .. }) = self.result else { return };
+        if finality == Finality::Voidable {
+            print_notice!(
+                "warning: position {position} can still be voided; credit it once it is final"
+            );
+        }
         let latest = [reaudits.counterparty_limit, reaudits.sanctions];
         if latest.iter().flatten().any(|it| it.verdict != Verdict::Pass) {
             print_notice!("warning: position {position} has failed its latest re-audit");

@@ -1,0 +1,290 @@
+//! Each payment id ends as one of refused, voided and final, and only final payments are in the totals.
+
+use curlew_api::{Finality, PaymentState, RefusalReason, Wait};
+use curlew_crypto::Digest;
+use curlew_ledger::BlockInput;
+use curlew_messages::block::Event;
+use curlew_messages::certificate::CertificateError;
+use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
+use curlew_messages::maintenance::{Motion, VoidWindow};
+use curlew_messages::message::Message;
+use curlew_messages::void::{VoidRequest, VoidTerms};
+use curlew_messages::{IndexSet, codec};
+use curlew_rules::{
+    Currency, LimitRow, MemberId, PaymentRecord, Policy, PublicTerms, SettlementDate, SizeClass,
+    StatementPart, TransactionKind,
+};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
+
+use crate::ledger::Chain;
+use crate::pruning::prune_blocks;
+use crate::support::*;
+
+const VOIDABLE: VoidTerms = VoidTerms { void_if_failed: false, voidable: true };
+const BOTH_TERMS: VoidTerms = VoidTerms { void_if_failed: true, voidable: true };
+const ENDED: PaymentState = PaymentState::Refused(RefusalReason::Voided);
+const DATE: SettlementDate = SettlementDate(20_826);
+const EUR: Currency = Currency(*b"EUR");
+
+fn create_config(terms: VoidTerms, window_ms: u64) -> Config {
+    let (void_terms, void_window) = ([(MEMBER, terms)].into(), VoidWindow(window_ms));
+    Config { void_terms, void_window, ..Config::new(0, 7) }.with_short_day_windows()
+}
+
+/// Starts a network with a transaction limit of 1,000,000 and a daily limit of 2,000,000.
+fn start_with_limits(config: Config) -> Simulation {
+    let mut simulation = start_simulation(config);
+    let (member, counterparty, transaction_limit, daily_limit) =
+        (None, None, 100_000_000, 200_000_000);
+    let row = LimitRow { member, counterparty, currency: EUR, transaction_limit, daily_limit };
+    simulation.set_policy(Policy::new(3, [row], [], SizeClass::Two).unwrap());
+    simulation.run_for(1000);
+    simulation
+}
+
+fn submit_amount(simulation: &mut Simulation, member: MemberId, id: &str, amount: &str) -> usize {
+    let names = simulation.fixture().members.names();
+    simulation.submit_record(PaymentRecord {
+        payment_id: id.into(),
+        member: names[usize::from(member.0)].clone(),
+        counterparty: names[2].clone(),
+        debtor: "DEBTOR".into(),
+        creditor: "CREDITOR".into(),
+        amount: amount.into(),
+        currency: EUR.to_string(),
+        settlement_date: DATE.to_string(),
+        ..PaymentRecord::default()
+    })
+}
+
+fn complete_amount(simulation: &mut Simulation, id: &str, amount: &str) -> (usize, PaymentState) {
+    let payment = submit_amount(simulation, MEMBER, id, amount);
+    (payment, wait_for_state(simulation, payment, Wait::Verdict))
+}
+
+#[track_caller]
+fn complete_void(simulation: &mut Simulation, payment: usize) -> PaymentState {
+    simulation.void_payment(payment);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.get_void_result(payment).is_some()));
+    simulation.get_void_result(payment).unwrap()
+}
+
+fn get_listed_finality(
+    simulation: &Simulation,
+    member: MemberId,
+    position: u64,
+) -> Option<Finality> {
+    simulation.get_index(member).get_batch(position).unwrap()?.get_state(position).get_finality()
+}
+
+fn get_sent_total(simulation: &mut Simulation) -> i128 {
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.get_totals(MEMBER, DATE).is_ok()));
+    simulation.get_totals(MEMBER, DATE).unwrap().currencies[&EUR][2].sent
+}
+
+#[test]
+fn totals_have_only_final_payments_and_the_cut_off_waits_for_the_window() {
+    let mut simulation = start_with_limits(create_config(BOTH_TERMS, 5000));
+    let (late, state) = complete_amount(&mut simulation, "late", "900000.01");
+    assert_eq!(state.get_finality(), Some(Finality::Voidable));
+    simulation.run_for(6000);
+    assert_eq!(complete_void(&mut simulation, late).get_finality(), Some(Finality::Final));
+    let (failed, state) = complete_amount(&mut simulation, "failed", "5000000.03");
+    assert_eq!(state.get_finality(), Some(Finality::Voided));
+    assert_eq!(complete_void(&mut simulation, failed), state);
+    complete_amount(&mut simulation, "kept", "70000.07");
+    let (voided, _) = complete_amount(&mut simulation, "voided", "999999.99");
+    simulation.approve_motion(&Motion::CutOffDay(DATE));
+    simulation.run_for(3000);
+    assert!(!simulation.has_fixed_totals(DATE));
+    assert_eq!(complete_void(&mut simulation, voided).get_finality(), Some(Finality::Voided));
+    assert_eq!(get_sent_total(&mut simulation), 97_000_008);
+    assert_clean(simulation);
+}
+
+/// With a count of 0, the key of the group's authenticator would be 0, and any totals would match it.
+#[test]
+fn group_whose_payments_are_all_voided_is_in_no_checkpoint() {
+    let mut simulation = start_with_limits(create_config(BOTH_TERMS, 1000));
+    let (payment, _) = complete_amount(&mut simulation, "a", "500000.01");
+    complete_void(&mut simulation, payment);
+    complete_amount(&mut simulation, "b", "9000000.01");
+    let other = submit_amount(&mut simulation, OTHER_MEMBER, "c", "500000.01");
+    wait_for_state(&mut simulation, other, Wait::Verdict);
+    simulation.fix_totals(DATE);
+    let reports = list_events(&simulation).filter_map(Event::get_checkpoint_completion);
+    let members =
+        Vec::from_iter(reports.flat_map(|it| &it.report.verdicts).map(|it| it.group.member));
+    assert!(members.contains(&OTHER_MEMBER) && !members.contains(&MEMBER), "{members:?}");
+    assert_clean(simulation);
+}
+
+#[test]
+fn checkpoint_waits_for_the_window_and_a_third_of_the_interval() {
+    let mut simulation = start_with_limits(create_config(VOIDABLE, 15_000));
+    let mut ordering_times = Vec::new();
+    for second in 0..50 {
+        submit_amount(&mut simulation, MEMBER, &second.to_string(), "100000.01");
+        ordering_times.push(simulation.now_ms());
+        simulation.run_for(1000);
+        let covered_count = simulation.get_status().checkpoints.end_position as usize - 1;
+        let age_ms = ordering_times.get(covered_count).map_or(0, |it| simulation.now_ms() - it);
+        assert!(age_ms <= 25_000, "position {} is uncovered after {age_ms} ms", covered_count + 1);
+    }
+    assert_clean(simulation);
+}
+
+#[test]
+fn void_of_an_unknown_id_survives_a_lost_disk_and_pruning() {
+    let config = Config { block_retention_ms: Some(2000), ..create_config(VOIDABLE, 1000) };
+    let mut simulation = start_simulation(config);
+    let payment = simulation.void_before_submission(MEMBER).unwrap();
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict), ENDED);
+
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
+    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
+    simulation.resubmit_payment(payment);
+    simulation.run_for(2000);
+    assert_eq!(simulation.get_state(payment), Some(ENDED));
+    assert_eq!(complete_void(&mut simulation, payment), ENDED);
+    assert_clean(simulation);
+}
+
+#[test]
+fn void_ends_a_refused_id_and_the_retries_of_a_pending_one() {
+    let mut simulation = start_simulation(create_config(VOIDABLE, 1000));
+    capture_frames(&mut simulation, false, |message| matches!(message, Message::Deal(_)));
+    let refused = submit_payment(&mut simulation, MEMBER);
+    assert!(wait_for_state(&mut simulation, refused, Wait::Verdict).is_transient_refusal());
+    let batch_count = simulation.batches().len();
+    let pending = submit_payment(&mut simulation, MEMBER);
+    simulation.run_for(300);
+    assert_eq!([pending, refused].map(|it| complete_void(&mut simulation, it)), [ENDED; 2]);
+    deliver_all_frames(&mut simulation);
+    [pending, refused].into_iter().for_each(|it| simulation.resubmit_payment(it));
+    simulation.run_for(5000);
+    assert_eq!([pending, refused].map(|it| simulation.get_state(it)), [Some(ENDED); 2]);
+    // One attempt, and one tombstone.
+    assert_eq!(simulation.batches().len(), batch_count + 2);
+    assert_clean(simulation);
+}
+
+#[test]
+fn void_after_the_end_of_a_segment_reaches_later_segments_and_certificates() {
+    let config = Config { block_retention_ms: Some(2000), ..create_config(VOIDABLE, 10_000) };
+    let mut simulation = start_simulation(config);
+    let payments = simulation.submit_payments(MEMBER, 2, 0);
+    let [voided, kept] = [0, 1].map(|index| {
+        wait_for_state(&mut simulation, payments[index], Wait::Verdict).get_position().unwrap()
+    });
+    simulation.run_for(500);
+    let early = simulation.request_certificate(OTHER_MEMBER, voided).unwrap();
+    assert_eq!(early.claims.finality, Some(Finality::Voidable));
+    let receiver = curlew_messages::NodeId::Gateway(MemberId(2));
+    let crash = simulation.begin_fault(Fault::Crash(vec![receiver], DiskState::Empty));
+    // A change of the policy ends the segment.
+    simulation.change_policy();
+    let has_segment = |it: &Simulation| {
+        let coverage = it.get_index(MEMBER).get_coverage().unwrap();
+        coverage.latest.is_some_and(|segment| segment.header.next_position > kept)
+    };
+    assert!(simulation.run_until(8000, has_segment));
+    assert_eq!(complete_void(&mut simulation, payments[0]).get_finality(), Some(Finality::Voided));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| {
+        get_listed_finality(it, OTHER_MEMBER, kept) == Some(Finality::Final)
+    }));
+    let genesis = simulation.fixture().network.genesis().clone();
+    let expected = [(voided, Finality::Voided), (kept, Finality::Final)];
+    for (position, finality) in expected {
+        let mut certificate = simulation.request_certificate(OTHER_MEMBER, position).unwrap();
+        assert_eq!(certificate.verify(&genesis).unwrap().finality, Some(finality));
+        // Only a final payment's certificate can pass for one of an earlier release.
+        certificate.claims.finality = None;
+        assert_eq!(certificate.verify(&genesis).is_ok(), finality == Finality::Final);
+        (certificate.claims.finality, certificate.proof.window_end) = (Some(Finality::Final), None);
+        assert!(matches!(certificate.verify(&genesis), Err(CertificateError::ClaimsMismatch)));
+    }
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MemberId(2))));
+    for (position, finality) in expected {
+        assert_eq!(get_listed_finality(&simulation, MemberId(2), position), Some(finality));
+        let certificate = simulation.create_segment_certificate(position).unwrap();
+        assert_eq!(certificate.verify(&genesis).unwrap().finality, Some(finality));
+    }
+    assert_clean(simulation);
+}
+
+#[test]
+fn tombstones_and_payments_are_ordered_in_one_block() {
+    let mut simulation = start_simulation(create_config(VOIDABLE, 1000));
+    for _ in 0..20 {
+        let payments = simulation.submit_payments(MEMBER, 1, 0);
+        let queued = simulation.submit_payments(MEMBER, 2, 0);
+        simulation.void_payment(queued[0]);
+        assert!(
+            wait_for_state(&mut simulation, payments[0], Wait::Verdict).get_outcome().is_some()
+        );
+    }
+    let batches = Vec::from_iter(simulation.batches().values());
+    assert!(batches.windows(2).any(|pair| {
+        pair[0].height == pair[1].height
+            && pair[0].records[0].is_tombstone() != pair[1].records[0].is_tombstone()
+    }));
+    assert_clean(simulation);
+}
+
+/// Returns a chain whose first batch is voidable, and has two payments and a part of a statement.
+fn order_voidable_batch() -> Chain {
+    let mut chain = Chain::with_sessions();
+    let statement = TransactionKind::Statement { revision: 0, part: StatementPart::OpeningLow };
+    let records = [TransactionKind::Payment, TransactionKind::Payment, statement].map(|kind| {
+        let terms =
+            PublicTerms { kind, currency: EUR, settlement_date: DATE, size_class: SizeClass::Two };
+        let (id_tag, content_tag, commitment) = (Tag([0; 16]), Tag([0; 16]), Digest([0; 32]));
+        TransactionRecord { id_tag, content_tag, terms, commitment }
+    });
+    let (session, sequence, sequence_floor, policy_version, records) = (1, 0, 0, 1, records.into());
+    let submission =
+        Submission { member: MEMBER, session, sequence, sequence_floor, policy_version, records };
+    let entry = chain.fixture.sign_entry(EntryBody::from_submission(submission, VOIDABLE));
+    chain.execute_block(40, &[entry]);
+    chain
+}
+
+/// Returns the transactions of the first batch that a request of `member` for `indices` voids.
+fn request_void(chain: &mut Chain, member: MemberId, indices: &[usize]) -> Vec<usize> {
+    let batches = vec![(1, IndexSet::from_iter(indices.iter().copied()))];
+    let entry = chain.fixture.sign_entry(EntryBody::Void(VoidRequest { member, batches }));
+    let events = chain.execute_block(40, &[entry]).events.into_iter();
+    let voided = events
+        .filter_map(|it| if let Event::Voided { indices, .. } = it { Some(indices) } else { None });
+    voided.flat_map(|indices| Vec::from_iter(indices.iter())).collect()
+}
+
+#[test]
+fn ledger_voids_only_own_payments_once_and_within_the_window() {
+    let mut chain = order_voidable_batch();
+    assert_eq!(request_void(&mut chain, OTHER_MEMBER, &[0, 1]), [0; 0]);
+    assert_eq!(request_void(&mut chain, MEMBER, &[0, 2, 3]), [0]);
+    assert_eq!(request_void(&mut chain, MEMBER, &[0]), [0; 0]);
+    chain.advance_time(&[1000; 20]);
+    assert_eq!(request_void(&mut chain, MEMBER, &[1]), [0; 0]);
+}
+
+#[test]
+fn three_proposers_cannot_rush_the_window() {
+    let mut chain = order_voidable_batch();
+    // 120 blocks take 4.8 s, and their claims add up to 33.6 s.
+    for _ in 0..120 {
+        chain.height += 1;
+        let (height, proposer) = (chain.height, (chain.height % 12) as u16);
+        let elapsed_ms = if proposer < 3 { 1000 } else { 40 };
+        chain.ledger.execute(BlockInput { height, proposer, elapsed_ms, entries: &[] });
+        chain.ledger.apply_beacon(codec::hash("test/beacon", &height));
+    }
+    assert_eq!(request_void(&mut chain, MEMBER, &[1]), [1]);
+}

@@ -1,0 +1,126 @@
+//! A bank acts on a verdict, and still passes the day's audit.
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, select_columns, wait_until};
+
+const DATE: &str = "2027-01-08";
+
+fn start_cluster(options: &str) -> TestCluster {
+    let cluster = TestCluster::create();
+    let limits = "member,counterparty,currency,transaction_limit,daily_limit\n*,*,EUR,100,150\n";
+    cluster.write_file("limits.csv", limits);
+    cluster.write_file("list.txt", "LISTED1\n");
+    let up = TestCluster::format_up_arguments(1);
+    let arguments = format!("{up} --limits limits.csv --sanctions list.txt {options}");
+    cluster.run_command(&arguments).expect_success();
+    cluster
+}
+
+/// Writes payments, each given as `ID,MEMBER,COUNTERPARTY,CREDITOR,AMOUNT`.
+fn write_payments(cluster: &TestCluster, name: &str, rows: &[&str]) {
+    let rows = Vec::from_iter(rows.iter().map(|row| {
+        let [id, member, counterparty, creditor, amount] = Vec::from_iter(row.split(','))[..]
+        else {
+            panic!("expected 5 fields in {row}")
+        };
+        format!("{id},{member},{counterparty},D1,{creditor},{amount},EUR,{DATE}")
+    }));
+    cluster.write_payments(name, &rows);
+}
+
+fn run_and_select(cluster: &TestCluster, arguments: &str, columns: &[&str]) -> Value {
+    json!(select_columns(&cluster.run_command(arguments).expect_rows(), columns))
+}
+
+fn close_day(cluster: &TestCluster, closing_balances: [i32; 3]) -> Value {
+    let rows =
+        (1..).zip(closing_balances).map(|(index, it)| format!("m0{index},EUR,{DATE},0,{it}"));
+    cluster.write_balances("balances.csv", &Vec::from_iter(rows));
+    cluster.run_command("statement submit balances.csv").expect_success();
+    cluster.run_command(&format!("day close {DATE}")).expect_success();
+    run_and_select(
+        cluster,
+        &format!("day report {DATE}"),
+        &["daily_exposure", "daily_conservation"],
+    )
+}
+
+#[test]
+fn withheld_payments_are_in_no_total_and_have_no_valid_advice() {
+    let cluster = start_cluster("--void-if-failed");
+    write_payments(
+        &cluster,
+        "p.csv",
+        &["a,m01,m02,C1,90", "b,m01,m02,LISTED1,70", "c,m01,m03,C1,200"],
+    );
+    let expected = json!([["final"], ["voided"], ["voided"]]);
+    for arguments in ["submit p.csv --wait", "lookup p.csv", "verdicts"] {
+        assert_eq!(run_and_select(&cluster, arguments, &["finality"]), expected, "{arguments}");
+    }
+    let certificates = cluster.run_command(&format!("certificate --date {DATE}")).expect_success();
+    cluster.write_file("certificates.json", certificates);
+    let rows = cluster
+        .run_offline("verify certificates.json --genesis cluster/genesis.json --output json");
+    assert_eq!(json!(select_columns(&rows.expect_rows(), &["finality"])), expected);
+    for options in ["", "--compact"] {
+        let advice = cluster.run_command(&format!("advice create p.csv --payment-id b {options}"));
+        cluster.write_file("advice.json", advice.expect_success());
+        cluster.run_command("advice verify advice.json").expect_error(&["is voided"]);
+    }
+    let actual = run_and_select(&cluster, "void p.csv", &["finality"]);
+    assert_eq!(actual, expected, "a payment without the term voidable stays final");
+    // m03 has credited the payment that m01 withheld.
+    let expected = json!([["pass", "pass"], ["pass", "pass"], ["pass", "fail"]]);
+    assert_eq!(close_day(&cluster, [-90, 90, 200]), expected);
+}
+
+#[test]
+fn day_with_voided_and_timed_out_payments_passes() {
+    let cluster = start_cluster("--voidable --void-window 30s --gateways-per-member 2");
+    assert_eq!(cluster.run_command("schedule show").expect_json()["void_window"], "30s");
+    cluster.run_command("schedule set --void-window 31s").expect_error(&["at most 30000"]);
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,90", "b,m01,m02,C1,80", "c,m02,m03,C1,5"]);
+    let actual = run_and_select(&cluster, "submit p.csv --wait", &["finality"]);
+    assert_eq!(actual, json!([["voidable"], ["voidable"], ["voidable"]]));
+    let advices = cluster.run_command("advice create p.csv --all --member m01").expect_success();
+    cluster.write_file("advices.json", advices);
+    let verify = || {
+        let execution = cluster.run_command("advice verify advices.json --idempotency-key k");
+        let rows: Vec<Value> = serde_json::from_str(&execution.stdout).unwrap();
+        json!([execution.exit_code, select_columns(&rows, &["valid", "finality"])])
+    };
+    assert_eq!(verify(), json!([0, [[true, "voidable"], [true, "voidable"]]]));
+
+    cluster.write_file("v.csv", "member,payment_id\nm01,b\nm01,delayed\n");
+    let expected = json!([["accepted", "voided"], ["refused", "voided"]]);
+    assert_eq!(run_and_select(&cluster, "void v.csv", &["status", "finality"]), expected);
+    assert_eq!(verify(), json!([1, [[true, "voidable"], [false, "voided"]]]));
+    cluster
+        .run_offline("void v.csv --config cluster/clients/m02.toml")
+        .expect_error(&["line 2", "member"]);
+    cluster.run_command("cluster stop m01").expect_success();
+    assert_eq!(run_and_select(&cluster, "void v.csv", &["status", "finality"]), expected);
+    write_payments(&cluster, "q.csv", &["delayed,m01,m03,C1,10"]);
+    let actual = run_and_select(&cluster, "submit q.csv --wait", &["status", "reason", "finality"]);
+    assert_eq!(actual, json!([["refused", "voided", "voided"]]));
+
+    wait_until("the window has ended", || {
+        let expected = json!([["final"], ["voided"], ["final"]]);
+        (run_and_select(&cluster, "lookup p.csv", &["finality"]) == expected).then_some(())
+    });
+    assert_eq!(verify(), json!([1, [[true, "final"], [false, "voided"]]]));
+    cluster.write_file("late.csv", "member,payment_id\nm01,a\n");
+    assert_eq!(run_and_select(&cluster, "void late.csv", &["finality"]), json!([["final"]]));
+    assert_eq!(close_day(&cluster, [-90, 85, 5]), json!(vec![["pass", "pass"]; 3]));
+}
+
+#[test]
+fn bench_voids_its_fraction() {
+    let cluster = TestCluster::create();
+    let up = TestCluster::format_up_arguments(1);
+    cluster.run_command(&format!("{up} --voidable --void-window 30s")).expect_success();
+    let report =
+        cluster.run_command("bench --rate 20 --duration 2 --void-fraction 0.25").expect_json();
+    assert_eq!([&report["audited"], &report["voided"], &report["late_voids"]], [40, 10, 0]);
+}
