@@ -1,4 +1,4 @@
-# Checks and voids
+# Checks, voids and exposure
 
 [docs/voids.md](../docs/voids.md) has the behaviour and the protocol. This note has the state, the reasons and the rejected options.
 
@@ -8,7 +8,8 @@
 | --- | --- |
 | `check` | built: API, client, command, and a test of the gateway's frames (`end_to_end/check.rs`) |
 | `void_if_failed`, `voidable`, `void`, `finality` | built: API, client, commands, `bench --void-fraction`, `curlew-sim --voids` |
-| `exposure`, returns, ISO 20022 bodies in the API, a Python client | not started: see [Next](#next) |
+| `exposure` | built: `GET /v1/days/{date}/headroom`, client, command; see [docs/totals.md](../docs/totals.md#exposure-during-the-day) |
+| returns, ISO 20022 bodies in the API, a Python client | not started: see [Next](#next) |
 
 ## Where the code is
 
@@ -18,6 +19,7 @@
 | `curlew-ledger` | `voids.rs` | open windows and confirmed ledger time; defers a batch's settlement for checkpoints and segments |
 | `curlew-gateway` | `admission/voids.rs`, `submission/voids.rs` | the idempotent step at the shard's owner; entries and tombstones |
 | `curlew-http` | `routes/voids.rs` | repeats the step until each id is voided or final |
+| `curlew-indexer`, `curlew-gateway` | `open_totals.rs`, `reads/sent_totals.rs` | the rows of the latest checkpoint; their fetch and authentication |
 | `curlew-sim` | `voids.rs` | the voiding client and the invariants |
 
 ## Decisions
@@ -31,19 +33,17 @@
 - **The wait for a checkpoint is the window plus the range's length,** since a range is contiguous. Hence ranges of 5 s while a batch is voidable: 15 + 5 + 38 s for a lying holder is within the bound of 60 s.
 - **`stale` counts from the ordering, not from finality.** That is earlier than necessary and never gives a false pass.
 - **The advice of a voidable payment verifies,** with `finality` `voidable`. Rejected: failing it by default, which changes the flow of a member that uses neither setting.
+- **The endpoint of `exposure` is `headroom`,** since `/v1/days/{date}/exposure` lists the intraday verdicts.
+- **The rows of open totals are local to a gateway's index,** so segments are unchanged. The price is 503 after a start from a segment, until the next checkpoint.
 
 ## Open
 
 - A batch is unsettled for segments until its window ends, so a mix of voidable and other members fragments the chunks of a segment. The cost is not measured.
-- No test compares a receiver's traffic with and without a void. The receiver's code reads only its index.
+- The test of a receiver's traffic compares the kinds of frames, not their times, and verifies no advice.
 - Apart from the planted bug `EarlyVoid`, no defence was removed to see its test fail.
 - Nobody but the author has followed the gated flow of the member guide.
 
 ## Next
-
-**`exposure`.** `/v1/days/{date}/exposure` already names the intraday verdicts. The gateway should fetch the sent totals of all its open groups after each checkpoint, whether or not anyone asks,
-accept them only by the group's authenticator, and keep them in memory. Model it on `curlew-gateway/src/reads/totals.rs` and `curlew-jobs/src/checkpoint/member_vectors.rs`.
-A group's totals are rows at `Completion::totals`, and their counts are in the plan of `CheckpointEvent::Started`, which the gateway's index does not store. Measure the fetch with 40 members.
 
 **Returns.** A return is an ordinary payment in the other direction, linked to the original only in its identity hash and its advice. The check of the original must read local data only,
 since a fetch of its segment names the receiver. Decide what stops a second return of one payment.

@@ -5,6 +5,7 @@ mod advice;
 mod check;
 mod custody;
 mod day;
+mod headroom;
 pub mod json;
 mod listing;
 mod network;
@@ -30,6 +31,7 @@ pub use day::{
     DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,
     ExposureQuery, FailedDay, StaleDay,
 };
+pub use headroom::{CounterpartyHeadroom, DayHeadroom};
 pub use jiff::Timestamp;
 pub use listing::{ListedTransaction, ListingFilter, Page};
 pub use network::{

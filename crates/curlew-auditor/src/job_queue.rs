@@ -65,7 +65,7 @@ fn get_cost(input: &MaintenanceInput) -> usize {
         + match input {
             MaintenanceInput::Fragment(_, fragment) => fragment.bytes.len(),
             MaintenanceInput::Policy { content, .. } => content.len(),
-            MaintenanceInput::TotalsRequest(_) => 0,
+            MaintenanceInput::TotalsRequest(_) | MaintenanceInput::GroupTotalsRequest(..) => 0,
             MaintenanceInput::EndorsementRequest(_, frame) => frame.len(),
             MaintenanceInput::FetchedBlocks(results) => {
                 results.iter().map(|signed| signed.result.len()).sum()

@@ -221,6 +221,9 @@ impl Auditor {
                     .inputs
                     .push(MaintenanceInput::EndorsementRequest(firm, frame.clone()));
             }
+            (NodeId::Gateway(_), Message::GetGroupTotals(rows)) => {
+                self.maintenance.inputs.push(MaintenanceInput::GroupTotalsRequest(sender, rows));
+            }
             (NodeId::Gateway(_), Message::GetTotals) => {
                 self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(sender));
             }

@@ -59,6 +59,8 @@ pub enum MaintenanceInput {
     Fragment(AuditorId, JobFragment),
     /// This gateway process asks for its member's totals.
     TotalsRequest(NodeId),
+    /// This gateway process asks for the totals of its member's groups in these rows.
+    GroupTotalsRequest(NodeId, std::ops::Range<u64>),
     /// The auditors that are now disconnected and have no tunnel.
     Unreachable(BTreeSet<AuditorId>),
     /// A connection to this auditor started.

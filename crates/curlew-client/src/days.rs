@@ -1,7 +1,7 @@
 //! The verdicts of the daily rules.
 
 use curlew_api::{
-    DailyCertificateQuery, DayQuery, DayReport, DayTotals, ExposurePage, ExposureQuery,
+    DailyCertificateQuery, DayHeadroom, DayQuery, DayReport, DayTotals, ExposurePage, ExposureQuery,
 };
 use curlew_rules::SettlementDate;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,11 @@ impl Client {
         query: &DayQuery,
     ) -> Result<DayReport, ClientError> {
         self.fetch_json(&format_target(&format!("/v1/days/{date}"), query), None).await
+    }
+
+    /// Returns what the member has sent on the open `date` as of a checkpoint, and its headroom under the daily limits.
+    pub async fn get_day_headroom(&self, date: SettlementDate) -> Result<DayHeadroom, ClientError> {
+        self.fetch_json(&format!("/v1/days/{date}/headroom"), None).await
     }
 
     /// Returns what the member has sent and received on `date`, once the day's totals are fixed.

@@ -53,6 +53,7 @@ impl Gateway {
                 }
                 Event::Maintenance(event) => {
                     self.totals.apply_event(event);
+                    self.sent_totals.apply_event(&mut self.ledger, event);
                     let calendar = &mut self.ledger.calendar;
                     self.ledger.index_writer.apply_maintenance_event(
                         calendar,

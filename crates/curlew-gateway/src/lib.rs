@@ -65,6 +65,7 @@ pub use self::reads::lookup::Attempt;
 use self::reads::lookup::FOREIGN_SHARD_REASON;
 pub use self::reads::previous_closing::matches_previous_closing;
 pub use self::reads::recovery;
+use self::reads::sent_totals::SentTotalsFetcher;
 pub use self::reads::totals::TotalsError;
 use self::reads::totals::TotalsFetcher;
 pub use self::replicas::ReplicaFrame;
@@ -87,6 +88,8 @@ enum Timer {
     Tick,
     /// The follower's request for a late block.
     Block,
+    /// The next request for the member's sent totals.
+    SentTotals,
     /// The next request for the member's totals.
     Totals,
     /// The next submission of queued payments.
@@ -107,6 +110,7 @@ pub struct Gateway {
     durability: VerdictDurability,
     replicas: Replicas,
     totals: TotalsFetcher,
+    sent_totals: SentTotalsFetcher,
     last_request_id: RequestId,
     client_outputs: Vec<ClientOutput>,
     timers: TimerTable<Timer>,
@@ -139,6 +143,7 @@ impl Gateway {
             durability: VerdictDurability::load(index)?,
             replicas: Replicas::new(replicas, node_index),
             totals: TotalsFetcher::open(member, index)?,
+            sent_totals: SentTotalsFetcher::open(&ledger)?,
             ledger,
             last_request_id: RequestId::default(),
             client_outputs: Vec::new(),
@@ -233,6 +238,7 @@ impl Gateway {
                     &mut self.outbox,
                 )?;
                 if has_imported {
+                    self.sent_totals.clear(&mut self.ledger);
                     self.totals =
                         TotalsFetcher::open(self.ledger.member, self.ledger.index_writer.index())?;
                 }
@@ -245,6 +251,9 @@ impl Gateway {
             (NodeId::Ledger(firm), message) => {
                 self.ledger.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms)?;
+            }
+            (NodeId::Auditor(auditor), Message::GroupTotals(share)) => {
+                self.sent_totals.handle_reply(&self.ledger, &self.keys, auditor, &share);
             }
             (NodeId::Auditor(auditor), Message::Totals(date, shares)) => {
                 self.totals.handle_reply(&self.ledger.network, auditor, date, &shares);
@@ -282,6 +291,7 @@ impl Gateway {
             self.handle_tick(now)?;
         }
         self.totals.send_requests(now_ms, &self.ledger.network, &mut self.outbox);
+        self.sent_totals.send_requests(now_ms, &self.ledger, &mut self.outbox);
         self.replica_context().advance_replicas(now_ms)?;
         if self.ledger.session == Session::Opening {
             self.send_claim(now_ms);
@@ -318,6 +328,7 @@ impl Gateway {
         let Self { timers, ledger, submissions, totals, .. } = self;
         timers.set(Timer::Block, ledger.follower.poll_block_timeout());
         timers.set(Timer::Totals, totals.get_due_time());
+        timers.set(Timer::SentTotals, self.sent_totals.get_due_time());
         timers.set(Timer::Submission, submissions.get_submission_due_time(ledger));
         timers.set(Timer::Voids, submissions.voids.get_due_time());
         timers.set(Timer::Votes, submissions.get_vote_due_time());

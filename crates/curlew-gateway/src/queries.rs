@@ -13,7 +13,7 @@ use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::shards::ShardSet;
-use curlew_rules::{MemberTotals, SettlementDate};
+use curlew_rules::{MemberTotals, SentTotals, SettlementDate};
 
 use crate::recovery::Recovery;
 use crate::{Attempt, CertificateAssembler, Gateway, GatewayError, GatewayStatistics, TotalsError};
@@ -148,6 +148,11 @@ impl Gateway {
     /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.
     pub fn create_assembler(&self, position: u64) -> Option<CertificateAssembler> {
         self.reader().create_assembler(position)
+    }
+
+    /// Returns what the member has sent on the open `date`, as of the latest checkpoint or the one before. It sends nothing.
+    pub fn get_sent_totals(&self, date: SettlementDate) -> Result<SentTotals, TotalsError> {
+        self.sent_totals.get_totals(date, &self.ledger)
     }
 
     /// Returns the member's totals of `date`. It sends nothing.

@@ -10,7 +10,7 @@ use curlew_api::{
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
-    SettlementDate,
+    SentTotals, SettlementDate,
 };
 use tokio::sync::watch;
 
@@ -119,6 +119,9 @@ pub enum BackendError {
         "the auditors hold no totals of {0}: it had no payments or is too old, or they were written off"
     )]
     TotalsNotHeld(SettlementDate),
+    /// The date is closed, so it has no headroom (404).
+    #[error("the day {0} is closed; read its totals instead")]
+    SentTotalsNotHeld(SettlementDate),
     /// An advice does not open the commitment at its position (422).
     #[error("{0}")]
     Mismatch(String),
@@ -267,6 +270,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> impl Future<Output = Result<DayReport, BackendError>> + Send;
+
+    /// Returns what the member has sent on the open `date`, without a request to any other node.
+    fn get_sent_totals(
+        &self,
+        date: SettlementDate,
+    ) -> impl Future<Output = Result<SentTotals, BackendError>> + Send;
 
     /// Returns the member's own totals of `date`, without a request to any other node.
     fn get_totals(

@@ -130,9 +130,9 @@ impl From<BackendError> for ApiError {
                 describe(ProblemKind::MalformedRequest).with_field("unavailable_auditors")
             }
             BackendError::TotalsNotFixed(_) => describe(ProblemKind::TotalsNotFixed),
-            BackendError::NotFound | BackendError::TotalsNotHeld(_) => {
-                describe(ProblemKind::NotFound)
-            }
+            BackendError::NotFound
+            | BackendError::TotalsNotHeld(_)
+            | BackendError::SentTotalsNotHeld(_) => describe(ProblemKind::NotFound),
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::WrittenOff => describe(ProblemKind::WrittenOff),

@@ -33,6 +33,7 @@ use crate::routes::{
         statements::submit_statements,
         totals::check_statements,
         totals::get_day_totals,
+        totals::get_day_headroom,
         days::get_day_report,
         days::list_exposure_verdicts,
         days::get_daily_certificate,

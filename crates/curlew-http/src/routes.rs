@@ -60,6 +60,7 @@ pub(crate) fn build_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
         .route("/v1/viewer-tokens", post(overview::create_viewer_token))
         .route("/v1/statements", post(statements::submit_statements))
         .route("/v1/statements/check", post(totals::check_statements))
+        .route("/v1/days/{date}/headroom", get(totals::get_day_headroom))
         .route("/v1/days/{date}/totals", get(totals::get_day_totals))
         .route("/v1/days/{date}/exposure", get(days::list_exposure_verdicts))
         .route("/v1/days/{date}/certificate", get(days::get_daily_certificate))

@@ -34,6 +34,7 @@ impl RowKind {
                     Coverage::KEY,
                     crate::backfill::RECORDING_PROGRESS_KEY,
                     crate::stored_votes::KEY,
+                    crate::open_totals::KEY,
                     crate::import::PROGRESS_KEY,
                     crate::stored_acceptances::KEY,
                 ]

@@ -309,6 +309,15 @@ impl IndexWriter {
         Ok(())
     }
 
+    /// Stores `totals` with the next changes.
+    pub fn set_open_totals(&mut self, totals: &crate::OpenTotals) {
+        self.unwritten_rows.push((
+            Table::Progress,
+            crate::open_totals::KEY.to_vec(),
+            totals.to_stored(),
+        ));
+    }
+
     /// Moves the cursor to `block`, whose events are applied.
     pub fn finish_block(&mut self, block: &CertifiedBlock) {
         let header = &block.result.header;

@@ -216,6 +216,12 @@ impl JobRunner {
                 self.shared.borrow_mut().outputs.extend(output);
                 return Ok(());
             }
+            MaintenanceInput::GroupTotalsRequest(gateway, rows) => {
+                let reply =
+                    self.totals_server.handle_group_request(now_ms, &*self.vault, gateway, rows)?;
+                self.shared.borrow_mut().outputs.extend(reply);
+                return Ok(());
+            }
             MaintenanceInput::TotalsRequest(gateway) => {
                 let reply = self.totals_server.handle_request(now_ms, &*self.vault, gateway)?;
                 self.shared.borrow_mut().outputs.extend(reply);

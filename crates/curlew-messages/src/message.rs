@@ -386,6 +386,12 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
         auditors: Vec<AuditorId>,
     },
+    /// From a gateway to an auditor: asks for its shares of the totals of that member's groups in these rows.
+    #[tag(95, V4)]
+    GetGroupTotals(std::ops::Range<u64>),
+    /// From an auditor: the reply to [`Self::GetGroupTotals`] for one row, unverified.
+    #[tag(96, V4)]
+    GroupTotals(Box<TotalsShare>),
     /// From an operator to a ledger node: asks which releases it and its peers run.
     #[tag(90)]
     GetVersions {

@@ -131,6 +131,8 @@ define_protocol_config! {
     has_vote_receipts: bool = false, V4 => true;
     /// Payments can be voided. Tombstones have batches of their own, and a checkpoint takes several windows.
     has_voids: bool = false, V4 => true;
+    /// A gateway fetches its member's sent totals after each checkpoint.
+    serves_group_totals: bool = false, V4 => true;
 
     // Screening.
 

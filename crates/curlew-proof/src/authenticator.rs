@@ -8,7 +8,7 @@ pub(crate) mod rows;
 
 use std::borrow::Cow;
 
-use curlew_crypto::{Element, Extension};
+use curlew_crypto::{Digest, Element, Extension, Secret};
 use curlew_rules::TransactionKind;
 
 /// A vector that has an authenticator.
@@ -35,6 +35,11 @@ pub fn get_tagged_flow(kind: TransactionKind, flow: &[Element]) -> Cow<'_, [Elem
             vec![sum.real, sum.imaginary].into()
         }
     }
+}
+
+/// Returns the key of the authenticators of the flows of the group with `group_key`.
+pub fn derive_flow_key(group_key: &Secret) -> Element {
+    Extension::from_digest(&Digest(*group_key.expose())).real
 }
 
 /// Returns `key` as the real word and the tag of `words` as the imaginary word.

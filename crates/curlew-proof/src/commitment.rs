@@ -188,7 +188,7 @@ impl DealerRandomness {
 
     /// Returns the keys of the authenticators of the record and of the flow.
     pub fn get_tag_keys(&self, group_key: &Secret) -> [Element; 2] {
-        [self.get_other_keys()[2].real, Extension::from_digest(&Digest(*group_key.expose())).real]
+        [self.get_other_keys()[2].real, crate::authenticator::derive_flow_key(group_key)]
     }
 }
 

@@ -36,7 +36,7 @@ pub use date::{DateError, SettlementDate};
 pub use day_status::{BarReason, DayStatus};
 pub use finality::Finality;
 pub use member::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory, MemberId};
-pub use member_totals::{CounterpartyTotal, MemberTotals};
+pub use member_totals::{CounterpartyTotal, MemberTotals, SentTotals};
 pub use normalization::is_bic;
 pub use objects_only::ObjectsOnly;
 pub use outcome::Outcome;

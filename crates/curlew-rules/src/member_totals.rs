@@ -4,6 +4,15 @@ use std::collections::BTreeMap;
 
 use crate::{Account, BalanceStatement, Currency};
 
+/// What a member has sent on one date, as of a checkpoint.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct SentTotals {
+    /// The totals have the final payments below this position.
+    pub end_position: u64,
+    /// The totals in minor units by counterparty, or `None` if a payment is written off. Absent ones are zero.
+    pub currencies: BTreeMap<Currency, Option<Vec<i128>>>,
+}
+
 /// A member's totals with one counterparty, in minor units. Only 3 lying firms can make one negative.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct CounterpartyTotal {

@@ -1,11 +1,11 @@
 //! Compares the totals in the gateways' memory with the accepted payments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_gateway::TotalsError;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::checkpoint::FixedTotals;
-use curlew_rules::{MemberId, MemberTotals, Outcome, SettlementDate};
+use curlew_rules::{MemberId, MemberTotals, Outcome, SentTotals, SettlementDate};
 
 use crate::{Invariant, Simulation};
 
@@ -33,7 +33,57 @@ impl Simulation {
         lists.next().unwrap_or_default()
     }
 
+    /// Returns the sent totals of `date` from the gateway of `member`. One that is down counts as fetching.
+    pub fn get_sent_totals(
+        &self,
+        member: MemberId,
+        date: SettlementDate,
+    ) -> Result<SentTotals, TotalsError> {
+        self.get_gateway(member).ok_or(TotalsError::Fetching)?.get_sent_totals(date)
+    }
+
+    /// Checks that the sent totals that a gateway serves are the sums of the final payments that they cover.
+    fn check_sent_totals(&mut self) {
+        let payments = self.client.payments.iter().map(|it| &it.tagged.payment);
+        let mut days = BTreeSet::from_iter(payments.map(|it| (it.member, it.settlement_date)));
+        let honest_members = self.list_honest_members();
+        days.retain(|(member, _)| honest_members.contains(member));
+        for (member, date) in days {
+            let Ok(SentTotals { end_position, mut currencies }) =
+                self.get_sent_totals(member, date)
+            else {
+                continue;
+            };
+            let mut is_exact = true;
+            for submitted in &self.client.payments {
+                let (payment, Some(state)) = (&submitted.tagged.payment, submitted.state) else {
+                    continue;
+                };
+                if (payment.member, payment.settlement_date) == (member, date)
+                    && state.get_outcome().is_some_and(|it| it != Outcome::IllFormed)
+                    && state
+                        .get_position()
+                        .is_some_and(|it| it < end_position && !self.truth.is_voided(it))
+                {
+                    match currencies.get_mut(&payment.currency) {
+                        Some(Some(totals)) => {
+                            totals[usize::from(payment.counterparty.0)] -=
+                                i128::from(payment.amount)
+                        }
+                        Some(None) => {}
+                        None => is_exact = false,
+                    }
+                }
+            }
+            if !is_exact || currencies.values().flatten().flatten().any(|&rest| rest != 0) {
+                let description = format!("{member:?} has wrong sent totals of {date}");
+                self.report_violation(Invariant::ExactTotals, description);
+            }
+        }
+    }
+
     pub(crate) fn check_totals(&mut self) {
+        self.check_sent_totals();
         for fixed in self.list_held_totals() {
             // A date that was fixed before a member joined has no vector for it.
             let members = self.list_honest_members().into_iter();

@@ -4,6 +4,7 @@ pub(crate) mod certificates;
 pub(crate) mod lookup;
 pub(crate) mod previous_closing;
 pub mod recovery;
+pub(crate) mod sent_totals;
 pub(crate) mod totals;
 
 use crate::keys::MemberKeys;

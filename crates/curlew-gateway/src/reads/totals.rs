@@ -27,15 +27,15 @@ use zeroize::Zeroizing;
 use crate::ledger::LedgerView;
 
 /// The first delay before a request is repeated; it then doubles.
-const MIN_REQUEST_INTERVAL_MS: u64 = 2 * TotalsShare::MIN_REPLY_INTERVAL_MS;
-const MAX_REQUEST_INTERVAL_MS: u64 = 16_000;
+pub(super) const MIN_REQUEST_INTERVAL_MS: u64 = 2 * TotalsShare::MIN_REPLY_INTERVAL_MS;
+pub(super) const MAX_REQUEST_INTERVAL_MS: u64 = 16_000;
 /// The high limb of a total has the weight 2^24.
-const LIMB_BIT_COUNT: u32 = 24;
+pub(super) const LIMB_BIT_COUNT: u32 = 24;
 
 /// Why a gateway has no totals of a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TotalsError {
-    /// The date is before its cut-off, or its checkpoints are running.
+    /// The date is before its cut-off, or its checkpoints are running. For sent totals: the gateway has seen no checkpoint.
     NotFixed,
     /// Fewer than 4 holders have sent right shares so far, or the index is incomplete.
     Fetching,
@@ -44,10 +44,10 @@ pub enum TotalsError {
 }
 
 /// One holder's share of a member vector.
-struct Share {
+pub(super) struct Share {
     /// The position, generation and committee of the row. Only shares that agree in it are combined.
     sharing: (u64, u64, Committee),
-    auditor: AuditorId,
+    pub(super) auditor: AuditorId,
     firm: FirmId,
     seat: Seat,
     words: Zeroizing<Vec<Element>>,
@@ -137,7 +137,10 @@ impl TotalsFetcher {
             .filter(|share| share.position >= fixed.first_position)
             .filter_map(|share| read_share(network, auditor, share, element_count))
             .collect();
-        match new_shares.iter().find_map(|share| decode_vector(share, shares)) {
+        match new_shares
+            .iter()
+            .find_map(|share| decode_vector(share, shares, has_own_authenticator))
+        {
             Some(words) => *progress = Progress::Decoded(read_totals(fixed, self.member, &words)),
             None => shares.extend(new_shares),
         }
@@ -167,7 +170,7 @@ impl TotalsFetcher {
 }
 
 /// Returns `None` unless `auditor` has a seat in `share`, which must have `element_count` elements.
-fn read_share(
+pub(super) fn read_share(
     network: &Network,
     auditor: AuditorId,
     share: &TotalsShare,
@@ -180,21 +183,27 @@ fn read_share(
     Some(Share { sharing, auditor, firm, seat, words })
 }
 
-/// Returns the vector that `new` gives with some 3 of the `known` shares, if its authenticator matches.
+/// Returns the vector that `new` gives with some 3 of the `known` shares, if it `is_authentic`.
 ///
 /// Neither the number of agreeing shares nor the range of a value may decide. Three liars can make 6
 /// shares agree on a total minus a threshold, and would see from the reaction whether that is negative.
 /// The 4 shares are of 4 firms, so an honest holder vouches for the seats.
-fn decode_vector(new: &Share, known: &[Share]) -> Option<Zeroizing<Vec<Element>>> {
+pub(super) fn decode_vector(
+    new: &Share,
+    known: &[Share],
+    is_authentic: impl Fn(&[Element]) -> bool,
+) -> Option<Zeroizing<Vec<Element>>> {
     let others = known.iter().filter(|share| share.sharing == new.sharing);
     (others.array_combinations().map(|[first, second, third]| [first, second, third, new]))
         .filter(|shares| shares.iter().map(|share| share.firm).all_unique())
         .map(interpolate_shares)
-        .find(|words| {
-            words.split_last_chunk().is_some_and(|(entries, &[key, tag])| {
-                create_authenticator(entries, key).imaginary == tag
-            })
-        })
+        .find(|words| is_authentic(words))
+}
+
+fn has_own_authenticator(words: &[Element]) -> bool {
+    words
+        .split_last_chunk()
+        .is_some_and(|(entries, &[key, tag])| create_authenticator(entries, key).imaginary == tag)
 }
 
 fn interpolate_shares(shares: [&Share; THRESHOLD]) -> Zeroizing<Vec<Element>> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::{Path, Request, State};
-use curlew_api::{DayTotals, StatementCheck};
+use curlew_api::{DayHeadroom, DayTotals, StatementCheck};
 use curlew_rules::BalanceStatement;
 use futures::future::join_all;
 
@@ -15,7 +15,7 @@ use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::openapi::{StatementChecks, Statements};
 use crate::parsing::RecordList;
-use crate::{BackendError, GatewayBackend};
+use crate::{BackendError, GatewayBackend, RecencyQuery};
 
 /// Get the member's own totals of a day
 ///
@@ -36,6 +36,29 @@ pub(crate) async fn get_day_totals<B: GatewayBackend>(
     let Path(date) = date?;
     let totals = gateway.await_backend(gateway.backend.get_totals(date)).await?;
     Ok(Json(DayTotals::new(&gateway.config.get_directory(), gateway.config.member, date, &totals)))
+}
+
+/// Get the member's exposure and headroom on an open day
+///
+/// What the member has sent to each other member as of the latest checkpoint, or the one before it while the gateway
+/// fetches the latest, with the daily limits in force. The gateway answers from memory, so no other party learns of the request.
+#[utoipa::path(get, path = "/v1/days/{date}/headroom", tag = "days",
+    params(("date" = String, Path, format = Date, description = "The settlement date")),
+    responses(
+        (status = 200, description = "The sent totals and the headroom", body = DayHeadroom),
+        (status = 404, description = "The day is closed"),
+    ),
+)]
+pub(crate) async fn get_day_headroom<B: GatewayBackend>(
+    State(gateway): GatewayState<B>,
+    date: DateResult,
+) -> Result<Json<DayHeadroom>, ApiError> {
+    let Path(date) = date?;
+    gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+    let totals = gateway.await_backend(gateway.backend.get_sent_totals(date)).await?;
+    let (version, policy) = gateway.backend.get_policy()?;
+    let (directory, member) = (gateway.config.get_directory(), gateway.config.member);
+    Ok(Json(DayHeadroom::new(&directory, member, date, &totals, version, &policy)))
 }
 
 /// Check balance statements without submitting them

@@ -106,6 +106,7 @@ async fn every_described_response_matches_server() {
         (post("/v1/statements/check", json!(build_statement("EUR"))), 200),
         (post("/v1/statements/check", json!([build_statement("EUR")])), 200),
         (post("/v1/statements/check", json!(build_statement("XXX"))), 422),
+        (get("/v1/days/2027-01-08/headroom"), 200),
         (get("/v1/days/2027-01-08/totals"), 200),
         (post("/v1/advice", json!(payments[0])), 200),
         (post("/v1/advice", json!(payments[2])), 409),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use curlew_crypto::{Extension, packing};
 use curlew_messages::NodeId;
@@ -9,12 +10,12 @@ use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::maintenance::checkpoint::{FixedTotals, MEMBER_VECTOR_CURRENCY, TotalsShare};
 use curlew_messages::message::Message;
 use curlew_mpc::{Abort, Exchange, Session, create_authenticators};
-use curlew_rules::MemberId;
+use curlew_rules::{MemberId, TransactionKind};
 
 use super::dealing::{Words, create_zeros};
 use super::layout::Layout;
 use crate::JobRunnerOutput;
-use crate::vault::{Columns, RowInfo, Vault};
+use crate::vault::{Columns, Row, RowInfo, Vault};
 
 /// Returns the shares of each member's vector that the plan tags, with a new authenticator.
 pub(super) async fn tag_member_vectors<E: Exchange>(
@@ -61,6 +62,8 @@ fn collect_entries(
 pub(crate) struct TotalsServer {
     /// The time from which each gateway process's next request is answered.
     reply_due_ms: BTreeMap<NodeId, u64>,
+    /// The same for requests for the totals of groups.
+    group_reply_due_ms: BTreeMap<NodeId, u64>,
 }
 
 impl TotalsServer {
@@ -73,23 +76,60 @@ impl TotalsServer {
         gateway: NodeId,
     ) -> io::Result<Vec<JobRunnerOutput>> {
         let Some((member, _)) = gateway.as_replica() else { return Ok(Vec::new()) };
-        let due_ms = self.reply_due_ms.entry(gateway).or_default();
-        if now_ms < *due_ms {
+        if !try_start_reply(&mut self.reply_due_ms, now_ms, gateway) {
             return Ok(Vec::new());
         }
-        *due_ms = now_ms + TotalsShare::MIN_REPLY_INTERVAL_MS;
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         let mut is_own =
             |info: &RowInfo| info.member == member && info.terms.currency == MEMBER_VECTOR_CURRENCY;
         vault.scan(TOTALS_START..u64::MAX, Columns::Flow, &mut is_own, &mut |row| {
-            let RowInfo { position, generation, committee, terms, .. } = row.info;
-            let mut words = Vec::new();
-            packing::pack(Extension::as_words(&row.flow), &mut words);
-            let share = TotalsShare { position, generation, committee, words: words.into() };
-            shares.entry(terms.settlement_date).or_default().push(share);
+            shares.entry(row.info.terms.settlement_date).or_default().push(create_share(&row));
         })?;
         let frames =
             shares.into_iter().map(|(date, shares)| Message::Totals(date, shares).to_frame());
         Ok(frames.map(|frame| JobRunnerOutput::Frame(gateway, frame)).collect())
     }
+
+    /// Returns a reply to `gateway` for each of `rows` that has the totals of a group of its member, or none
+    /// if it has just answered. Flows of single payments and statements are never sent.
+    pub(crate) fn handle_group_request(
+        &mut self,
+        now_ms: u64,
+        vault: &dyn Vault,
+        gateway: NodeId,
+        rows: Range<u64>,
+    ) -> io::Result<Vec<JobRunnerOutput>> {
+        let Some((member, _)) = gateway.as_replica() else { return Ok(Vec::new()) };
+        let (rows, mut replies) = (rows.start.max(TOTALS_START)..rows.end, Vec::new());
+        if rows.is_empty() || !try_start_reply(&mut self.group_reply_due_ms, now_ms, gateway) {
+            return Ok(replies);
+        }
+        let mut is_own = |info: &RowInfo| {
+            info.member == member
+                && info.terms.kind == TransactionKind::Payment
+                && info.terms.currency != MEMBER_VECTOR_CURRENCY
+        };
+        vault.scan(rows, Columns::Flow, &mut is_own, &mut |row| {
+            let frame = Message::GroupTotals(Box::new(create_share(&row))).to_frame();
+            replies.push(JobRunnerOutput::Frame(gateway, frame));
+        })?;
+        Ok(replies)
+    }
+}
+
+/// Returns whether a reply to `gateway` is due, and if so sets the time of the next one.
+fn try_start_reply(due_times_ms: &mut BTreeMap<NodeId, u64>, now_ms: u64, gateway: NodeId) -> bool {
+    let due_ms = due_times_ms.entry(gateway).or_default();
+    let is_due = now_ms >= *due_ms;
+    if is_due {
+        *due_ms = now_ms + TotalsShare::MIN_REPLY_INTERVAL_MS;
+    }
+    is_due
+}
+
+fn create_share(row: &Row) -> TotalsShare {
+    let RowInfo { position, generation, committee, .. } = row.info;
+    let mut words = Vec::new();
+    packing::pack(Extension::as_words(&row.flow), &mut words);
+    TotalsShare { position, generation, committee, words: words.into() }
 }

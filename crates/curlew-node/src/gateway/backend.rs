@@ -31,7 +31,7 @@ use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_messages::shards::{Shard, ShardSet};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
-    Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
+    Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SentTotals, SettlementDate,
 };
 use tokio::sync::watch;
 
@@ -348,6 +348,10 @@ impl GatewayBackend for Backend {
             day_reports::read_report(index, network, staleness.get_ages(true), date, member)
         })
         .await
+    }
+
+    async fn get_sent_totals(&self, date: SettlementDate) -> Result<SentTotals, BackendError> {
+        super::totals::get_sent_totals(self, date).await
     }
 
     async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use curlew_gateway::{TotalsError, matches_previous_closing};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::Index;
-use curlew_rules::{BalanceStatement, MemberTotals, SettlementDate};
+use curlew_rules::{BalanceStatement, MemberTotals, SentTotals, SettlementDate};
 use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -48,6 +48,34 @@ pub(super) async fn get_totals(
                 )));
             }
         }
+    }
+}
+
+pub(super) async fn get_sent_totals(
+    backend: &Backend,
+    date: SettlementDate,
+) -> Result<SentTotals, BackendError> {
+    let (deadline, mut changes) = (Instant::now() + FETCH_TIMEOUT, backend.driver.changes.clone());
+    loop {
+        changes.mark_unchanged();
+        let message = match backend
+            .call_driver(move |driver| Ok(driver.gateway.get_sent_totals(date)))
+            .await?
+        {
+            Ok(totals) => return Ok(totals),
+            Err(TotalsError::NotHeld) => return Err(BackendError::SentTotalsNotHeld(date)),
+            Err(TotalsError::NotFixed) => {
+                "the gateway has seen no checkpoint yet; one follows the network's next payment"
+                    .to_owned()
+            }
+            Err(TotalsError::Fetching) => format!(
+                "the gateway is still fetching the sent totals of {date}; it needs 4 of their holders"
+            ),
+        };
+        if Instant::now() >= deadline {
+            return Err(create_unavailable_error(&message));
+        }
+        let _ = timeout_at(deadline, changes.changed()).await;
     }
 }
 

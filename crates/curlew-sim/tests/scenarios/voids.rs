@@ -288,3 +288,30 @@ fn three_proposers_cannot_rush_the_window() {
     }
     assert_eq!(request_void(&mut chain, MEMBER, &[1]), [1]);
 }
+
+#[test]
+fn receiver_of_a_voided_payment_sends_the_same_kinds_of_frames_as_an_uninvolved_member() {
+    use curlew_messages::NodeId;
+    let mut simulation = start_with_limits(create_config(BOTH_TERMS, 3000));
+    let (frames, receiver) = (Frames::default(), MemberId(2));
+    let recorded = frames.clone();
+    simulation.set_frame_filter(move |sender, recipient, frame| {
+        recorded.borrow_mut().push((sender, recipient, frame.to_vec().into()));
+        true
+    });
+    let (payment, state) = complete_amount(&mut simulation, "a", "5.00");
+    complete_void(&mut simulation, payment);
+    simulation.run_for(20_000);
+    let finality = get_listed_finality(&simulation, receiver, state.get_position().unwrap());
+    assert_eq!(finality, Some(Finality::Voided));
+    let list_kinds = |member| {
+        let frames = frames.borrow();
+        let sent = frames.iter().filter(|it| it.0 == NodeId::Gateway(member));
+        std::collections::BTreeSet::from_iter(
+            sent.map(|it| (matches!(it.1, NodeId::Ledger(_)), it.2[0])),
+        )
+    };
+    assert_eq!(list_kinds(receiver), list_kinds(MemberId(1)));
+    assert_ne!(list_kinds(receiver), list_kinds(MEMBER));
+    assert_clean(simulation);
+}

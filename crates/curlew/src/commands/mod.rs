@@ -111,6 +111,8 @@ enum Command {
     WriteOff(write_off::WriteOffArguments),
     /// Evaluate a file of payments in their member's gateway, and submit nothing
     Check(check::CheckArguments),
+    /// Print what a member has sent on an open day, and its headroom under the daily limits
+    Exposure(day_totals::TotalsArguments),
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
     /// Void payments, so that they count toward no daily total
@@ -219,6 +221,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Init(command) => deployment::run_init_command(command, output),
         Command::Genesis(command) => deployment::run_genesis_command(command, output),
         Command::Check(arguments) => check::run_check(arguments, table).await,
+        Command::Exposure(arguments) => day_totals::print_exposure(arguments, table).await,
         Command::Submit(arguments) => payments::run_submit(arguments, table).await,
         Command::Void(arguments) => void::run_void(arguments, table).await,
         Command::Validate(arguments) => payments::run_validate(arguments, table).await,

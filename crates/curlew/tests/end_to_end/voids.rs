@@ -124,3 +124,36 @@ fn bench_voids_its_fraction() {
         cluster.run_command("bench --rate 20 --duration 2 --void-fraction 0.25").expect_json();
     assert_eq!([&report["audited"], &report["voided"], &report["late_voids"]], [40, 10, 0]);
 }
+
+#[test]
+fn exposure_has_the_final_payments_and_survives_a_restart() {
+    let cluster = start_cluster("--void-if-failed --gateways-per-member 2");
+    cluster.run_command("schedule set --checkpoint-interval 1s").expect_success();
+    let rows = [
+        "a,m01,m02,C1,90.01",
+        "b,m01,m02,LISTED1,70",
+        "c,m01,m03,C1,80",
+        "d,m01,m03,C1,80",
+        "e,m02,m01,C1,7",
+    ];
+    write_payments(&cluster, "p.csv", &rows);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    let arguments = format!("exposure {DATE} --member m01");
+    wait_until("a checkpoint covers the payments", || {
+        (run_and_select(&cluster, &arguments, &["last_position"]) == json!([[5], [5]]))
+            .then_some(())
+    });
+    let get_rows = || {
+        cluster.run_offline(&format!("{arguments} --cluster cluster --output csv")).expect_success()
+    };
+    let expected = "counterparty,currency,sent,daily_limit,headroom,last_position\n\
+        m02,EUR,90.01,150.00,59.99,5\nm03,EUR,160.00,150.00,-10.00,5\n";
+    assert_eq!(get_rows(), expected);
+    cluster.run_command("cluster stop m01").expect_success();
+    assert_eq!(get_rows(), expected, "from the second process");
+    cluster.run_command("cluster start m01").expect_success();
+    assert_eq!(get_rows(), expected, "after a restart");
+    cluster.run_command(&format!("exposure {DATE}")).expect_error(&["--member"]);
+    close_day(&cluster, [0; 3]);
+    cluster.run_command(&arguments).expect_error(&["is closed"]);
+}

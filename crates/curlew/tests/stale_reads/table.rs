@@ -16,6 +16,7 @@ pub const REQUESTS: &[(&str, &str, Option<&str>, &str)] = &[
     ("get /v1/certificates/{position}", "certificates/POSITION", None, "claims"),
     ("post /v1/statements/check", "statements/check", Some("statement.json"), "discrepancy"),
     ("get /v1/days/{date}", "days/DATE", None, "fail"),
+    ("get /v1/days/{date}/headroom", "days/DATE/headroom", None, r#""policy_version":3"#),
     ("get /v1/days/{date}/totals", "days/DATE/totals", None, "m03"),
     ("get /v1/days/{date}/exposure", "days/DATE/exposure", None, "fail"),
     ("get /v1/days/{date}/certificate", "days/DATE/certificate?member=m02&currency=EUR", None, r#""fail""#),
@@ -61,6 +62,7 @@ pub const SHARED_COMMANDS: &[(&str, &str)] = &[
 pub const MEMBER_COMMANDS: &[(&str, &str)] = &[
     ("lookup first.csv --failed", "fail"),
     ("check own.csv", r#""sanctions":"fail""#),
+    ("exposure DATE", "m03"),
     ("day totals DATE", "m03"),
     ("advice verify advice.json --idempotency-key key", "m03"),
 ];

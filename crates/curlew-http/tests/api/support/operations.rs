@@ -206,6 +206,18 @@ impl GatewayBackend for TestBackend {
         })
     }
 
+    async fn get_sent_totals(
+        &self,
+        date: SettlementDate,
+    ) -> Result<curlew_rules::SentTotals, BackendError> {
+        if date < "2027-01-08".parse().unwrap() {
+            return Err(BackendError::SentTotalsNotHeld(date));
+        }
+        let currencies =
+            [(Currency(*b"EUR"), Some(vec![0, 100])), (Currency(*b"JPY"), None)].into();
+        Ok(curlew_rules::SentTotals { end_position: 8, currencies })
+    }
+
     /// On 2027-01-08, m01 has sent 1.00 EUR to m02 and received 90.01. Its yen have a mark.
     async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {
         match date.cmp(&"2027-01-08".parse().unwrap()) {

@@ -26,6 +26,7 @@ mod owed_statements;
 mod partial_write_offs;
 mod phases;
 mod progress;
+mod sent_totals;
 mod seven_firms;
 mod slow_auditors;
 mod slow_links;
