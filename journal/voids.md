@@ -9,7 +9,8 @@
 | `check` | built: API, client, command, and a test of the gateway's frames (`end_to_end/check.rs`) |
 | `void_if_failed`, `voidable`, `void`, `finality` | built: API, client, commands, `bench --void-fraction`, `curlew-sim --voids` |
 | `exposure` | built: `GET /v1/days/{date}/headroom`, client, command; see [docs/totals.md](../docs/totals.md#exposure-during-the-day) |
-| returns, ISO 20022 bodies in the API, a Python client | not started: see [Next](#next) |
+| the Python client | built: `clients/python`; see [docs/python-client.md](../docs/python-client.md) |
+| returns, ISO 20022 bodies in the API | not started: see [Next](#next) |
 
 ## Where the code is
 
@@ -47,5 +48,8 @@
 
 **Returns.** A return is an ordinary payment in the other direction, linked to the original only in its identity hash and its advice. The check of the original must read local data only,
 since a fetch of its segment names the receiver. Decide what stops a second return of one payment.
+
+**ISO 20022 bodies.** `curlew_formats::read_payments` reads them, but `submit` does more than read: it maps agents with the member codes, which a gateway's configuration lacks, and looks up
+each payment's `former_records`. Without that, the API would accept a second time a message that an earlier release submitted under another id.
 
 A new endpoint or command needs rows in `crates/curlew/tests/stale_reads/table.rs` and `crates/curlew-http/tests/api/openapi.rs`.

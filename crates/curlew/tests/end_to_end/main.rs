@@ -38,6 +38,7 @@ mod plain_client;
 mod policy;
 mod privacy;
 mod pruning;
+mod python_client;
 mod reaudit;
 mod reaudit_listing;
 mod reaudit_stall;
