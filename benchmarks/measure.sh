@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: measure.sh EXECUTABLE LOAD...   where LOAD is RATE:SECONDS:ROUND_TRIP_MS, such as 20000:30:0; rate 0 is idle.
 # Needs jq. Starts the default cluster with 400,000 listed keys, and prints one line for each load at 12 keys.
-# CLUSTER_OPTIONS goes to `cluster up`. With REPORT_DIRECTORY, the full reports are kept there.
+# CLUSTER_OPTIONS goes to `cluster up`, and BENCH_OPTIONS to `bench`. With REPORT_DIRECTORY, the full reports are kept there.
 set -euo pipefail
 curlew=$(realpath "$1"); shift
 directory=$(mktemp -d); net=$directory/net
@@ -22,7 +22,7 @@ for load in "$@"; do
         sleep 5; ticks=$(read_ticks); sleep "$seconds"
         echo "$load idle_cores=$(jq --null-input "($(read_ticks) - $ticks) / $seconds | round / 100")"; continue
     fi
-    bench=("$curlew" bench --cluster "$net" --rate "$rate" --screening-keys 12 --output json --timeout 30)
+    bench=("$curlew" bench --cluster "$net" --rate "$rate" --screening-keys 12 --output json --timeout 30 ${BENCH_OPTIONS:-})
     "${bench[@]}" --duration 5 >/dev/null 2>&1 || true
     steal=$(read_steal)
     "${bench[@]}" --duration "$seconds" --timeline > "$directory/report.json" 2>/dev/null || true
