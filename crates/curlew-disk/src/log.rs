@@ -14,6 +14,9 @@ use crate::frame::{FRAME_HEADER_BYTES, encode_frame, read_frame};
 use crate::{Disk, WritableFile, get_numbered_path, ignore_missing, list_numbered_files};
 
 const SEGMENT_BYTES: u32 = 1 << 30;
+/// What [`Log::pad_segment`] writes at a time.
+const PADDING_BYTES: u64 = 128 << 10;
+const PAGE_BYTES: usize = 4096;
 
 /// Where a record starts. The default value precedes every record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,9 +53,15 @@ impl Extent {
 struct Writer {
     file: Arc<dyn WritableFile>,
     end: Location,
+    /// Where the zeros after `end` end.
+    padded_length: u64,
 }
 
 impl Writer {
+    fn new(file: Arc<dyn WritableFile>, segment: u32) -> Self {
+        Self { file, end: Location { segment, offset: 0 }, padded_length: 0 }
+    }
+
     fn start_next_segment(&mut self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
         self.file.sync_data()?;
         *self = create_segment(disk, directory, self.end.segment + 1)?;
@@ -142,6 +151,20 @@ impl Log {
         Ok(location)
     }
 
+    /// Extends the file with zeros once the records have overwritten the last ones. The sync of a record that
+    /// overwrites them commits no metadata. [`Self::read_extent`] counts the zeros too.
+    pub(crate) fn pad_segment(&self) -> io::Result<()> {
+        let Writer { file, end, padded_length } = &mut *self.writer.lock();
+        let start = u64::from(end.offset);
+        if start < *padded_length {
+            return Ok(());
+        }
+        *padded_length = start + PADDING_BYTES;
+        // After one long write, the page cache would count each later record as that long.
+        let mut offsets = (start..*padded_length).step_by(PAGE_BYTES);
+        offsets.try_for_each(|offset| file.write_bytes(offset, &[0; PAGE_BYTES]))
+    }
+
     /// Makes `payload` durable as the first record of a new segment, and deletes the earlier segments.
     pub fn replace_records(&self, payload: &[u8]) -> io::Result<()> {
         let segment = self.get_end().segment + 1;
@@ -196,7 +219,7 @@ fn create_segment(disk: &dyn Disk, directory: &Path, segment: u32) -> io::Result
     let path = get_numbered_path(directory, segment.into());
     let file = disk.create_file(&path)?.into();
     disk.sync_directory(directory)?;
-    Ok(Writer { file, end: Location { segment, offset: 0 } })
+    Ok(Writer::new(file, segment))
 }
 
 /// Creates `segment` and removes the empty ones, so that repeated starts on a full disk add no file.
@@ -219,7 +242,7 @@ fn replace_empty_segments(disk: &dyn Disk, directory: &Path, segment: u32) -> io
     disk.sync_directory(directory)?;
     empty_paths.iter().try_for_each(|path| disk.remove_file(path))?;
     let file = disk.open_for_writing(&path)?.into();
-    Ok(Writer { file, end: Location { segment, offset: 0 } })
+    Ok(Writer::new(file, segment))
 }
 
 #[cfg(test)]
