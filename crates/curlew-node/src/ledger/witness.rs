@@ -1,5 +1,6 @@
-//! Runs the ledger node's [`Witness`] on a thread of its own, which also waits for its log.
+//! Runs the ledger node's [`Witness`] on the server's event loop, and writes its log on another thread.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -10,9 +11,11 @@ use curlew_ledger::witness::{BatchTiming, LedgerView, LogWrite, Witness, Witness
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
 use curlew_transport::Endpoint;
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::process::{Clock, Identity, run_on_thread};
+use crate::process::{Clock, Identity};
 
 /// The most entries that wait for the witness. A further one reaches only the ledger.
 pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 1024;
@@ -38,10 +41,7 @@ impl WitnessDriver {
         directory: PathBuf,
     ) -> anyhow::Result<()> {
         let context = format!("cannot use the witness log in {}", directory.display());
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time();
-        let witness = self.drive_witness(identity, firm, directory);
-        run_on_thread("witness", runtime, witness).await.context(context)
+        self.drive_witness(identity, firm, directory).await.context(context)
     }
 
     async fn drive_witness(
@@ -50,7 +50,8 @@ impl WitnessDriver {
         firm: FirmId,
         directory: PathBuf,
     ) -> anyhow::Result<()> {
-        let (mut log, records) = ApplicationLog::open(Arc::new(LabeledDisk), directory)?;
+        let (log, records) =
+            spawn_blocking(|| ApplicationLog::open(Arc::new(LabeledDisk), directory)).await??;
         let mut witness = Witness::new(
             firm,
             identity.keystore,
@@ -59,10 +60,16 @@ impl WitnessDriver {
         )?;
         drop(records);
         let (clock, mut entries) = (Clock::start(), Vec::new());
+        // A write in progress owns the log.
+        let (mut idle_log, mut write) = (Some(log), None::<JoinHandle<io::Result<_>>>);
         loop {
             let timeout_ms = witness.poll_timeout();
             tokio::select! {
                 biased;
+                Some(outcome) = OptionFuture::from(write.as_mut()) => {
+                    (idle_log, write) = (Some(outcome??), None);
+                    witness.handle_synced();
+                }
                 Ok(()) = self.views.changed() => {
                     let view = self.views.borrow_and_update().clone();
                     witness.handle_view(clock.now_ms(), view);
@@ -71,16 +78,22 @@ impl WitnessDriver {
                         let _ = self.timings.try_send(timings);
                     }
                 }
-                1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
+                entry_count @ 1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
                     witness.handle_inputs(clock.now_ms(), entries.drain(..));
+                    // A flood of reports must not starve the server.
+                    if entry_count == MAX_ENTRIES_PER_ROUND {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 () = clock.sleep_until(timeout_ms.unwrap_or_default()), if timeout_ms.is_some() => {}
                 else => return Ok(()),
             }
             witness.handle_timeout(clock.now_ms());
             if let Some(LogWrite { record, replaces_log }) = witness.poll_write() {
-                log.write_record(&record, replaces_log)?;
-                witness.handle_synced();
+                let mut log = idle_log.take().expect("the witness makes one write at a time");
+                write = Some(spawn_blocking(move || {
+                    log.write_record(&record, replaces_log).map(|()| log)
+                }));
             }
             self.endpoint.send_all(witness.poll_frames());
             for entry in witness.poll_entries() {
