@@ -17,6 +17,7 @@ impl State {
     }
 
     pub(crate) fn from_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        let latest = ProtocolVersion::LATEST.into();
         match snapshot.split_first() {
             Some((1, record)) => codec::with_fields_of(ProtocolVersion::V2, || {
                 codec::decode_idle::<state_v1::State>(record).map(Self::from)
@@ -24,10 +25,10 @@ impl State {
             Some((&number, record)) if let Ok(version) = ProtocolVersion::try_from(number) => {
                 codec::with_fields_of(version, || codec::decode(record))
             }
-            _ => Err(DecodeError::Version {
-                expected: ProtocolVersion::LATEST.into(),
-                actual: snapshot.first().copied(),
-            }),
+            Some((&required, _)) if required > latest => {
+                Err(DecodeError::UpgradeRequired { required, latest })
+            }
+            _ => Err(DecodeError::Version { expected: latest, actual: snapshot.first().copied() }),
         }
     }
 }
@@ -46,5 +47,20 @@ impl Ledger {
         self.set_network(network.map_err(|_| postcard::Error::SerdeDeCustom)?);
         (self.state, self.unmigrated_version) = (state, None);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that was down during an activation downloads such a snapshot before it sees the roster.
+    #[test]
+    fn only_snapshot_of_a_later_version_requires_an_upgrade() {
+        let latest = u8::from(ProtocolVersion::LATEST);
+        for (snapshot, expected) in [(&[latest + 1][..], true), (&[latest], false), (&[0], false)] {
+            let message = State::from_snapshot(snapshot).err().unwrap().to_string();
+            assert_eq!(message.starts_with("upgrade required"), expected, "{message}");
+        }
     }
 }

@@ -28,6 +28,17 @@ pub enum DecodeError {
         /// The record's first byte.
         actual: Option<u8>,
     },
+    /// A snapshot is of a protocol version that this release lacks.
+    #[error(
+        "upgrade required: it is of protocol version {required}, and this release has {latest}. Start the \
+         later release; the data is intact"
+    )]
+    UpgradeRequired {
+        /// The snapshot's version.
+        required: u8,
+        /// The latest version of this release.
+        latest: u8,
+    },
     /// A record of an earlier release holds work in progress.
     #[error("it has an open batch, or an unfinished checkpoint, resharing or re-audit")]
     NotIdle,
