@@ -2,6 +2,7 @@
 
 mod advice;
 mod advice_arrays;
+mod advice_counters;
 mod advice_outcomes;
 mod approvals;
 mod bad_input;
