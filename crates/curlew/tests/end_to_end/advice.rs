@@ -16,6 +16,23 @@ pub fn run_advice_verify(cluster: &TestCluster, advice: &Value) -> Execution {
     cluster.run_command("advice verify advice.json")
 }
 
+/// Repeats `verify_advices`, which must have one idempotency key, until no receipt has `reaudits_incomplete`.
+/// The API sets that mark whenever the ledger or the gateway stalls, and tells the client to retry.
+#[track_caller]
+pub fn get_complete_receipts(mut verify_advices: impl FnMut() -> Vec<Value>) -> Vec<Value> {
+    let mut first_rows = None;
+    wait_until("the gateway proves recency for the receipts", || {
+        let rows = verify_advices();
+        let mut final_fields = rows.clone();
+        for row in &mut final_fields {
+            row.as_object_mut().unwrap().retain(|name, _| !name.contains("reaudit"));
+        }
+        let expected = first_rows.get_or_insert_with(|| final_fields.clone());
+        assert!(final_fields == *expected, "a retry has other receipts");
+        rows.iter().all(|row| row["reaudits_incomplete"] != true).then_some(rows)
+    })
+}
+
 #[test]
 fn advice_opens_only_its_own_payment_and_only_once() {
     let cluster = TestCluster::start(1);
@@ -65,7 +82,10 @@ fn advice_opens_only_its_own_payment_and_only_once() {
         *forged.pointer_mut(pointer).unwrap() = other.pointer(pointer).unwrap().clone();
     }
     verify_advice(&forged).expect_error(&["not shown to be ordered"]);
-    let receipt = verify_advice(&advice).expect_json();
+    cluster.write_file("advice.json", advice.to_string());
+    let receipt = json!(get_complete_receipts(|| {
+        cluster.run_command("advice verify advice.json --idempotency-key k").expect_rows()
+    }));
     let expected = json!([{
         "position": advice["position"], "member": "m01", "valid": true,
         "well_formed": "pass", "counterparty_limit": "pass", "sanctions": "pass",
@@ -180,14 +200,17 @@ fn retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors() {
         let verify_advice = |key| {
             cluster.run_command(&format!("advice verify advice.json --idempotency-key {key}"))
         };
-        let expected = verify_advice("k").expect_success();
+        let expected = get_complete_receipts(|| verify_advice("k").expect_rows());
         cluster
             .run_command(&format!("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 {receivers}"))
             .expect_success();
         cluster.run_command(&format!("cluster start {receivers}")).expect_success();
-        let retry = verify_advice("k");
-        assert!(!retry.stderr.contains("503"), "the retry gets 503: {}", retry.stderr);
-        assert_eq!(retry.expect_success(), expected);
+        let actual = get_complete_receipts(|| {
+            let retry = verify_advice("k");
+            assert!(!retry.stderr.contains("503"), "the retry gets 503: {}", retry.stderr);
+            retry.expect_rows()
+        });
+        assert_eq!(actual, expected);
         verify_advice("other").expect_error(&["presented before"]);
     }
 }

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::advice::get_complete_receipts;
 use crate::harness::{TestCluster, select_columns};
 
 #[test]
@@ -56,9 +57,11 @@ fn each_advice_of_an_array_is_accepted_once_and_a_retry_gets_the_same_receipts()
     });
     // The altered copies do not use up the advice, and the exact one in the same request is a replay.
     let delivery = [&altered[..], &advices, &advices[1099..]].concat();
-    let expected =
-        verify(&delivery, "--idempotency-key first").expect_error(&["9 of 1109 advices"]);
-    let receipts: Vec<Value> = serde_json::from_str(&expected).unwrap();
+    let deliver_advices = || {
+        let execution = verify(&delivery, "--idempotency-key first");
+        serde_json::from_str(&execution.expect_error(&["9 of 1109 advices"])).unwrap()
+    };
+    let receipts = get_complete_receipts(deliver_advices);
     let keys = ["position", "member", "well_formed", "counterparty_limit", "sanctions"];
     assert_eq!(select_columns(&receipts[8..1108], &keys), select_columns(&submitted, &keys));
     assert!(receipts[1108]["error"].as_str().unwrap().contains("presented before"));
@@ -67,5 +70,5 @@ fn each_advice_of_an_array_is_accepted_once_and_a_retry_gets_the_same_receipts()
     for options in ["", "--idempotency-key second"] {
         verify(&advices, options).expect_error(&["1100 of 1100 advices"]);
     }
-    assert_eq!(verify(&delivery, "--idempotency-key first").expect_error(&["9 of 1109"]), expected);
+    assert_eq!(get_complete_receipts(deliver_advices), receipts);
 }

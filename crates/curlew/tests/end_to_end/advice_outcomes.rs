@@ -9,6 +9,7 @@ use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::advice::get_complete_receipts;
 use crate::gateway_files::{read_files, replace_files};
 use crate::harness::disks::{list_nodes, prune_blocks, read_metric};
 use crate::harness::{Execution, TestCluster, select_columns, wait_until};
@@ -24,6 +25,10 @@ fn create_advices(cluster: &TestCluster, count: usize) -> Vec<Value> {
 fn verify_with_key(cluster: &TestCluster, document: &Value, key: &str) -> Execution {
     cluster.write_file("advice.json", document.to_string());
     cluster.run_command(&format!("advice verify advice.json --idempotency-key {key}"))
+}
+
+fn get_receipts(cluster: &TestCluster, document: &Value, key: &str) -> Vec<Value> {
+    get_complete_receipts(|| verify_with_key(cluster, document, key).expect_rows())
 }
 
 fn get_node(cluster: &TestCluster, name: &str) -> Node {
@@ -113,7 +118,7 @@ fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     crash_receiver(&cluster, || ());
 
     let revert_logs = snapshot_logs(&receiver);
-    let expected = verify_with_key(&cluster, &advices[1], "b").expect_success();
+    let expected = get_receipts(&cluster, &advices[1], "b");
     crash_receiver(&cluster, || {
         revert_logs();
         // The counters outlast a restart of the ledger nodes.
@@ -136,7 +141,7 @@ fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
             .expect_success();
     });
     verify_with_key(&cluster, &advices[1], "c").expect_error(&["presented before"]);
-    assert_eq!(verify_with_key(&cluster, &advices[1], "b").expect_success(), expected);
+    assert_eq!(get_receipts(&cluster, &advices[1], "b"), expected);
     verify_with_key(&cluster, &json!([advices[0], advices[2]]), "a").expect_success();
 }
 
@@ -152,7 +157,7 @@ fn receipts_outlast_a_closed_stdout_an_invalid_item_an_index_rebuild_and_pruning
     let stderr = Execution::from_command(command.stdout(Stdio::from(closed_pipe))).stderr;
     let key = stderr.split("--idempotency-key ").nth(1).expect("stderr names the key");
     let key = key.split_whitespace().next().unwrap();
-    let expected = verify_with_key(&cluster, &json!(advices), key).expect_rows();
+    let expected = get_receipts(&cluster, &json!(advices), key);
 
     // The invalid documents move the others to different requests.
     let mut invalid = [(); 4].map(|()| advices[0].clone());
@@ -160,8 +165,10 @@ fn receipts_outlast_a_closed_stdout_an_invalid_item_an_index_rebuild_and_pruning
     invalid[1]["unknown"] = json!(1);
     invalid[2]["payment"]["counterparty"] = json!("m99");
     invalid[3] = json!(7);
-    let rows = verify_with_key(&cluster, &json!([&invalid[..], &advices].concat()), key);
-    let rows: Vec<Value> = serde_json::from_str(&rows.expect_error(&["4 of 1104"])).unwrap();
+    let rows = get_complete_receipts(|| {
+        let rows = verify_with_key(&cluster, &json!([&invalid[..], &advices].concat()), key);
+        serde_json::from_str(&rows.expect_error(&["4 of 1104"])).unwrap()
+    });
     assert_eq!(select_columns(&rows[..4], &["valid"]), [[false]; 4]);
     assert!(rows[4..] == expected, "the receipts differ");
 
@@ -186,7 +193,7 @@ fn receipts_outlast_a_closed_stdout_an_invalid_item_an_index_rebuild_and_pruning
     verify_with_key(&cluster, &unexpired, "new").expect_success();
 
     prune_blocks(&cluster);
-    assert!(verify_with_key(&cluster, &json!(advices), key).expect_rows() == expected);
+    assert!(get_receipts(&cluster, &json!(advices), key) == expected);
     verify_with_key(&cluster, &advices[0], "other").expect_error(&["presented before"]);
     advices[0]["payment"]["amount"] = json!("6.00");
     verify_with_key(&cluster, &advices[0], key).expect_error(&["does not open"]);
@@ -198,7 +205,7 @@ fn receipt_has_the_latest_reaudit_also_for_a_retry_and_after_a_start_from_a_segm
     let cluster = TestCluster::start(1);
     let advices = create_advices(&cluster, 3);
     let verify_advice = |advice: &Value| {
-        let rows = verify_with_key(&cluster, advice, "a").expect_rows();
+        let rows = get_receipts(&cluster, advice, "a");
         json!(select_columns(&rows, &["sanctions", "sanctions_reaudit", "reaudits_incomplete"])[0])
     };
     assert_eq!(verify_advice(&advices[0]), json!(["pass", null, false]));
@@ -215,10 +222,7 @@ fn receipt_has_the_latest_reaudit_also_for_a_retry_and_after_a_start_from_a_segm
     prune_blocks(&cluster);
     let index_directory = get_node(&cluster, "m02").data_directory().join("index");
     crash_receiver(&cluster, || fs::remove_dir_all(index_directory).unwrap());
-    let actual = wait_until("the gateway has the earlier re-audit verdicts", || {
-        Some(verify_advice(&certified)).filter(|receipt| receipt[2] == false)
-    });
-    assert_eq!(actual, expected);
+    assert_eq!(verify_advice(&certified), expected);
 }
 
 #[tokio::test]
@@ -250,9 +254,9 @@ fn stalled_disk_of_one_process_stops_no_advice() {
         let _ = mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0);
     }
     for advice in &advices {
-        let expected = verify_with_key(&cluster, advice, "a").expect_success();
+        let expected = get_receipts(&cluster, advice, "a");
         verify_with_key(&cluster, advice, "b").expect_error(&["presented before"]);
-        assert_eq!(verify_with_key(&cluster, advice, "a").expect_success(), expected);
+        assert_eq!(get_receipts(&cluster, advice, "a"), expected);
     }
     let log = fs::read_to_string(stalled.directory.join("node.log")).unwrap();
     assert!(log.contains("a write to the advice log has taken"), "{log}");
@@ -285,4 +289,23 @@ fn paused_collectors_of_the_counters_stop_no_advice() {
     execution.expect_success();
     verify_with_key(&cluster, &advices[2], "c").expect_success();
     verify_with_key(&cluster, &advices[1], "d").expect_error(&["presented before"]);
+}
+
+#[test]
+fn receipt_is_incomplete_while_the_ledger_is_paused_and_its_retry_is_complete() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 2);
+    get_receipts(&cluster, &advices[0], "a");
+    let signal_ledger_nodes = |signal| {
+        for node in list_nodes(&cluster, Role::Ledger) {
+            node.pid_file().send_signal(signal).unwrap();
+        }
+    };
+    signal_ledger_nodes(Signal::STOP);
+    let execution = verify_with_key(&cluster, &advices[1], "b");
+    signal_ledger_nodes(Signal::CONT);
+    let mut expected = execution.expect_rows();
+    assert_eq!(expected[0]["reaudits_incomplete"], true);
+    expected[0]["reaudits_incomplete"] = json!(false);
+    assert_eq!(get_receipts(&cluster, &advices[1], "b"), expected);
 }
