@@ -22,6 +22,24 @@ The 15 scripts that showed the faults of 0.3.0 exit with 1 on that release, and 
 Four recorded histories with kills, pauses, partitions, power losses and lost disks had 12,921 accepted payments and no violation. The recorder needed
 status 207, `as_of` and `--disk-lost`. Those runs had no lying node, write-off, clock skew, upgrade or `stale` verdict, and a low rate.
 
+## Advices, the proof and the beacon
+
+**A flaky test.** `retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors` failed in 1 of 18 runs on starved cores, and a script of its steps in 1 of 41.
+Both coincided with one stall of the host. In the test, the first receipt had `reaudits_incomplete` and the retry did not, as the API specifies
+after 4 s without a proof of recency. The tests that compare receipts now retry such a receipt, as a client must. Two guesses did not hold:
+
+| guess | experiment | result |
+| --- | --- | --- |
+| The collector starves the periodic read barrier. | The gateway is paused for up to 1 s, two thirds of the time. | None of 153 receipts was incomplete; the slowest took 2.1 s. |
+| Replicas lose a confirmation, so a retry without auditors gets 503. | The first process is paused for 1.6 s after the others' marks. | All 7 retries succeeded. The code still allows it: a receipt precedes the confirmations. |
+
+**Accepted once.** 65 rounds with 1 or 3 processes presented 4 advices under 2 keys at once, killed the processes, and presented them again. The collector was
+paused, killed or left alone. In 42 rounds, both logs of all or most processes were reverted. No advice was accepted twice, and the other 23 rounds reported no loss.
+No round had a lying collector or a resumed memory snapshot.
+
+**Read, without a find.** The binding of message shares and claims, the row weights, the consistency value, the key streams, openings and substitutes of the proof;
+the divided beacon shares; and the AVX2, VAES and IFMA kernels. The IFMA kernels are unchanged apart from a moved macro, and did not run.
+
 ## Leads, not confirmed
 
 - With replicas, a request that races a conflicting one can end `wait=verdict` early with `pending`. It was seen once; only one content was accepted.
