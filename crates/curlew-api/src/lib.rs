@@ -90,5 +90,8 @@ pub const INCOMPLETE_HEADER: &str = "curlew-incomplete";
 /// value serves as [`SubmitQuery::as_of`].
 pub const NEXT_POSITION_HEADER: &str = "curlew-next-position";
 
+/// The header of a 429 that has the retry delay in milliseconds, which `Retry-After` rounds up to seconds.
+pub const RETRY_AFTER_MS_HEADER: &str = "curlew-retry-after-ms";
+
 /// The response header that names the version of an encoded policy.
 pub const POLICY_VERSION_HEADER: &str = "curlew-policy-version";

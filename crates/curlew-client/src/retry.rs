@@ -13,13 +13,16 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
 pub(crate) struct Backoff(curlew_timers::Backoff<MIN_DELAY_MS, MAX_DELAY_MS>);
 
 impl Backoff {
-    /// Returns the delay after a failure with `error`. It is never shorter than `Retry-After`.
+    /// Returns the delay after a failure with `error`. It is 1 to 2 times the delay that the gateway
+    /// has asked for, if there is one.
     pub fn compute_delay(&mut self, error: &ClientError) -> Duration {
         let delay = self.0.next_delay();
         let minimum = match error {
-            ClientError::Rejected { retry_after: Some(delay), .. } => MAX_RETRY_AFTER.min(*delay),
+            ClientError::Rejected { retry_after: Some(delay), .. } if !delay.is_zero() => {
+                MAX_RETRY_AFTER.min(*delay)
+            }
             _ => delay / 2,
         };
-        minimum + minimum.max(delay / 2).mul_f64(rand::random())
+        minimum + minimum.mul_f64(rand::random())
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_api::{JSON, KEEP_ALIVE_INTERVAL, Problem, ProblemKind};
+use curlew_api::{JSON, KEEP_ALIVE_INTERVAL, Problem, ProblemKind, RETRY_AFTER_MS_HEADER};
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use http::uri::Scheme;
 use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
@@ -146,7 +146,9 @@ fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, Clien
 
 async fn read_rejection(response: Response<Incoming>) -> ClientError {
     let status = response.status();
-    let retry_after = parse_integer_header(&response, RETRY_AFTER.as_str());
+    let retry_after = (parse_integer_header(&response, RETRY_AFTER_MS_HEADER)
+        .map(Duration::from_millis))
+    .or(parse_integer_header(&response, RETRY_AFTER.as_str()).map(Duration::from_secs));
     let body = read_body(response).await.unwrap_or_default();
     // A load balancer in front of the gateway responds without a problem document.
     let problem = serde_json::from_slice(&body).unwrap_or_else(|_| Problem {
@@ -154,7 +156,6 @@ async fn read_rejection(response: Response<Incoming>) -> ClientError {
         title: status.canonical_reason().unwrap_or_default().into(),
         ..Problem::new(ProblemKind::Other, "the response has no problem document")
     });
-    let retry_after = retry_after.map(Duration::from_secs);
     ClientError::Rejected { problem: Box::new(problem), retry_after }
 }
 

@@ -365,6 +365,13 @@ impl Gateway {
         self.last_request_id.0 += 1;
         let (id, is_sole) = (self.last_request_id, !self.ledger.is_replicated());
         let result = match request {
+            // Shards divide a request evenly, so a coordinator's queue stands for those of all owners.
+            Request::SubmitPayments(payments)
+                if self.get_excess_delay_ms(now_ms) > Some(0)
+                    && self.reader().has_unknown_payment(&payments)? =>
+            {
+                Err(Rejection::Overloaded)
+            }
             Request::SubmitPayments(payments) if is_sole => {
                 self.admitter().submit_payments(now_ms, payments)?.map(Response::Admitted)
             }

@@ -93,6 +93,12 @@ impl Gateway {
         self.submissions.pending_count()
     }
 
+    /// During an overload, returns by how much the queue's delay exceeds its target. Unless that is 0, a request
+    /// with a new payment is rejected. A gateway that is not ready reports that instead.
+    pub fn get_excess_delay_ms(&self, now_ms: u64) -> Option<u64> {
+        self.submissions.get_excess_delay_ms().filter(|_| self.check_readiness(now_ms).is_ok())
+    }
+
     /// The auditors that are left out of new draws.
     pub fn suspended_auditors(&self) -> &[AuditorId] {
         &self.ledger.suspended

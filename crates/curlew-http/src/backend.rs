@@ -194,6 +194,10 @@ pub trait GatewayBackend: Send + Sync + 'static {
         false
     }
 
+    /// During an overload, returns by how much the delay of the gateway's queue exceeds its target. Unless
+    /// that is zero, a submission of payments gets 429 before its body is read.
+    fn get_excess_delay(&self) -> Option<std::time::Duration>;
+
     /// Waits for a short time if the process has just started and admits no payment yet.
     fn wait_for_startup(&self) -> impl Future<Output = ()> + Send {
         async {}

@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use curlew_api::{JSON, MAX_BODY_BYTES, ProblemKind};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Limited};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Limits;
@@ -41,6 +41,14 @@ impl BodyReader {
             let detail = format!("the body was incomplete after {:?}", self.timeout);
             ApiError::new(ProblemKind::RequestTimeout, detail)
         })?
+    }
+
+    /// Discards the body of `request` in the background, within the size and time limits. An unread body
+    /// would close an HTTP/1.1 connection, and reset the client's upload with HTTP/2.
+    pub fn discard_body(&self, request: Request) {
+        let mut body = Limited::new(request.into_body(), MAX_BODY_BYTES);
+        let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+        tokio::spawn(tokio::time::timeout(self.timeout, discard));
     }
 
     async fn read_text(&self, mut body: Body) -> Result<JsonBody, ApiError> {

@@ -13,7 +13,7 @@ use curlew_rules::PaymentError;
 
 use crate::BackendError;
 
-const RETRY_AFTER_SECONDS: u32 = 1;
+pub(crate) const RETRY_AFTER_SECONDS: u32 = 1;
 
 /// The reason for which a server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +61,11 @@ impl ApiError {
     pub fn depends_on_ledger(&self) -> bool {
         self.0.kind == ProblemKind::InvalidPayment
             && matches!(self.0.field.as_deref(), Some("counterparty" | "currency" | "size_class"))
+    }
+
+    /// Whether the status is 429.
+    pub fn is_overload(&self) -> bool {
+        self.0.kind == ProblemKind::Overloaded
     }
 
     /// Turns a 429, which states that nothing is queued, into a 503.

@@ -13,6 +13,7 @@ use crate::body::BodyReader;
 use crate::connection::{ConnectionTrust, DrainSignal, Endpoint};
 use crate::credentials::{SharedCredentials, get_bearer_token, is_known_token};
 use crate::error::ApiError;
+use crate::overload::RetrySchedule;
 use crate::quota::{Quota, attach_permit};
 use crate::viewer_token::get_unix_seconds;
 use crate::{
@@ -40,6 +41,7 @@ pub async fn serve<B: GatewayBackend>(
         config,
         backend: backend.clone(),
         body_reader: BodyReader::new(&limits),
+        retry_schedule: RetrySchedule::default(),
         requests: Quota::new("requests", limits.request_count),
         verdict_streams: Quota::new("verdict streams", limits.verdict_stream_count),
     });
@@ -84,6 +86,7 @@ pub(crate) struct Gateway<B> {
     pub config: ApiConfig,
     pub backend: Arc<B>,
     pub body_reader: BodyReader,
+    pub retry_schedule: RetrySchedule,
     pub verdict_streams: Quota,
     pub credentials: SharedCredentials,
     /// The bound address of [`ApiConfig::web_listen_address`].

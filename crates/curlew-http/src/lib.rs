@@ -16,6 +16,7 @@ mod gateway;
 mod metrics;
 mod monitoring;
 mod openapi;
+mod overload;
 mod parsing;
 mod query;
 mod quota;

@@ -285,7 +285,8 @@ impl Simulation {
         self.processes.get_mut(&node).expect("operators have no process")
     }
 
-    pub(crate) fn get_local_time(&self, node: NodeId) -> u64 {
+    /// Returns the time on the clock of `node`.
+    pub fn get_local_time(&self, node: NodeId) -> u64 {
         self.processes[&node].to_local_time(self.scheduler.now_ms)
     }
 

@@ -39,7 +39,8 @@ pub enum Rejection {
     AmbiguousStatement(usize),
     /// The statement at this index has been corrected too often.
     RevisionLimit(usize),
-    /// The request would exceed [`MAX_PENDING_COUNT`](crate::MAX_PENDING_COUNT).
+    /// The request would exceed [`MAX_PENDING_COUNT`](crate::MAX_PENDING_COUNT), or the
+    /// [queue's delay](crate::Gateway::get_excess_delay_ms) exceeds its target.
     Overloaded,
 }
 

@@ -206,6 +206,16 @@ impl Reader<'_> {
         })
     }
 
+    /// Whether this process knows no attempt of one of `payments`.
+    pub(crate) fn has_unknown_payment(
+        &self,
+        payments: &[TaggedPayment],
+    ) -> Result<bool, GatewayError> {
+        payments
+            .iter()
+            .try_fold(false, |has_any, it| Ok(has_any || self.find_attempt(it)?.is_none()))
+    }
+
     pub(crate) fn has_all_verdicts(
         &self,
         payments: &[TaggedPayment],

@@ -9,6 +9,7 @@ pub(crate) mod own_batch;
 pub(crate) mod payments;
 pub(crate) mod pipeline;
 pub(crate) mod placeholders;
+mod queue_delay;
 mod round_trips;
 mod substitutes;
 mod voids;
@@ -31,6 +32,7 @@ use self::congestion::CongestionController;
 use self::jobs::{Job, JobOutput, Output};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
+use self::queue_delay::QueueDelay;
 use self::voids::VoidQueue;
 use self::votes::VoteQueue;
 use crate::error::GatewayError;
@@ -50,6 +52,7 @@ pub(crate) struct Submissions {
     /// The unsettled batches of this process, by first position.
     pub(crate) own_batches: BTreeMap<u64, OwnBatch>,
     congestion: CongestionController,
+    queue_delay: QueueDelay,
     /// The auditors whose connections are to be aborted.
     congested_auditors: BTreeSet<AuditorId>,
     vote_queue: VoteQueue,
@@ -68,6 +71,7 @@ impl Submissions {
             payments: Payments::default(),
             own_batches: BTreeMap::new(),
             congestion: CongestionController::new(timeout_ms, ledger.replica_config.count),
+            queue_delay: QueueDelay::default(),
             congested_auditors: BTreeSet::new(),
             vote_queue: VoteQueue::default(),
             voids: VoidQueue::default(),
@@ -88,6 +92,11 @@ impl Submissions {
     /// The number of payments that are neither accepted nor finally refused.
     pub(crate) fn pending_count(&self) -> usize {
         self.payments.pipeline.pending_count()
+    }
+
+    /// During an overload, returns by how much the queue's delay exceeds its target.
+    pub(crate) fn get_excess_delay_ms(&self) -> Option<u64> {
+        self.queue_delay.get_excess_ms(self.payments.pipeline.get_queue_length())
     }
 
     /// Whether every admitted payment is decided, and that is published.
@@ -115,6 +124,7 @@ impl Submissions {
         };
         let session = SessionId { number, nonce: ledger.nonce };
         let pipeline = &mut self.payments.pipeline;
+        let initial_length = pipeline.get_queue_length();
         let jobs = std::iter::from_fn(|| {
             pipeline.poll_commit_job(
                 now,
@@ -126,6 +136,13 @@ impl Submissions {
             )
         });
         self.jobs.extend(jobs.map(Job::Commit));
+        let length = pipeline.get_queue_length();
+        self.queue_delay.record_queue(
+            now.time_ms,
+            now.block_time_ms,
+            initial_length - length,
+            length,
+        );
         if self.congestion.poll_round_trip_ping(now.time_ms, pipeline.count_unordered_bytes()) {
             send_pings(now.time_ms, &ledger.connected_auditors, outbox);
         }

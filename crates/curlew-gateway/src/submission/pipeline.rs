@@ -28,7 +28,8 @@ use crate::keys::GroupKeys;
 use crate::ledger::LedgerView;
 use crate::tags::TaggedPayment;
 
-/// The most undecided payments; further ones are declined.
+/// The most undecided payments. It bounds the memory in a burst or a ledger stall, and the
+/// [queue's delay](crate::Gateway::get_excess_delay_ms) does so otherwise.
 pub const MAX_PENDING_COUNT: usize = 49_152;
 /// How often a payment is ordered before a refusal is final.
 const MAX_ATTEMPT_COUNT: u8 = 3;
@@ -110,6 +111,11 @@ impl Pipeline {
             && self.placeholder_queue.is_empty()
             && self.tombstone_queue.is_empty()
             && self.submissions.is_empty())
+    }
+
+    /// Returns how many payments wait for the congestion window. Placeholders have no shares and do not count.
+    pub(super) fn get_queue_length(&self) -> usize {
+        self.queue.len()
     }
 
     pub(crate) fn get_content_tag(&self, id_tag: Tag) -> Option<Tag> {

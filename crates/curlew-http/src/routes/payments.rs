@@ -54,13 +54,23 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     query: QueryResult<SubmitQuery>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    if let Some(excess) = gateway.backend.get_excess_delay().filter(|it| !it.is_zero()) {
+        gateway.body_reader.discard_body(request);
+        return Ok(gateway.retry_schedule.reject_request(excess));
+    }
     let is_streamed = accepts_stream(request.headers());
     // The body is read first, because a response that precedes it resets the client's upload.
     let body = gateway.body_reader.read_json(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let Admission { submission, mut rejections, payment_ids, is_array } =
-        admit_payments(&gateway, body, query, is_streamed).await?;
+    let admission = admit_payments(&gateway, body, query, is_streamed).await;
+    // Other requests can fill the queue while this one is parsed.
+    if admission.as_ref().is_err_and(ApiError::is_overload)
+        && let Some(excess) = gateway.backend.get_excess_delay()
+    {
+        return Ok(gateway.retry_schedule.reject_request(excess));
+    }
+    let Admission { submission, mut rejections, payment_ids, is_array } = admission?;
     if !is_array && let Some((_, error)) = rejections.pop_first() {
         return Err(error);
     }

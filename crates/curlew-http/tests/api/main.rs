@@ -4,6 +4,7 @@ mod connections;
 mod errors;
 mod failover;
 mod openapi;
+mod overload;
 mod resources;
 mod statements;
 mod submission;

@@ -250,6 +250,10 @@ impl GatewayBackend for Backend {
         matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
     }
 
+    fn get_excess_delay(&self) -> Option<std::time::Duration> {
+        self.driver.excess_delay_ms.borrow().map(std::time::Duration::from_millis)
+    }
+
     async fn wait_for_startup(&self) {
         if self.driver.readiness.borrow().is_err() {
             let mut readiness = self.driver.readiness.clone();

@@ -56,6 +56,7 @@ pub(super) struct Driver {
     roster: RosterUpdater,
     calls: mpsc::Receiver<Call>,
     readiness: watch::Sender<Readiness>,
+    excess_delay_ms: watch::Sender<Option<u64>>,
     has_complete_index: watch::Sender<bool>,
     recovery: watch::Sender<Recovery>,
     recency: watch::Sender<Option<Recency>>,
@@ -70,6 +71,8 @@ pub(super) struct DriverHandle {
     calls: mpsc::Sender<Call>,
     network: watch::Receiver<Arc<Network>>,
     pub(super) readiness: watch::Receiver<Readiness>,
+    /// The result of [`Gateway::get_excess_delay_ms`].
+    pub(super) excess_delay_ms: watch::Receiver<Option<u64>>,
     /// Turns true once, when the index has all that the ledger recorded before this process started.
     pub(super) has_complete_index: watch::Receiver<bool>,
     recovery: watch::Receiver<Recovery>,
@@ -139,6 +142,7 @@ impl Driver {
             query_due_ms: 0,
             calls,
             readiness: watch::Sender::new(Err("the gateway is starting")),
+            excess_delay_ms: watch::Sender::default(),
             has_complete_index: watch::Sender::new(false),
             recovery: watch::Sender::default(),
             recency: watch::Sender::default(),
@@ -151,6 +155,7 @@ impl Driver {
             calls: call_sender,
             network: driver.roster.subscribe(),
             readiness: driver.readiness.subscribe(),
+            excess_delay_ms: driver.excess_delay_ms.subscribe(),
             has_complete_index: driver.has_complete_index.subscribe(),
             recovery: driver.recovery.subscribe(),
             recency: driver.recency.subscribe(),
@@ -271,6 +276,10 @@ impl Driver {
         }
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
             self.has_complete_index.send_replace(true);
+        }
+        let excess_delay_ms = self.gateway.get_excess_delay_ms(now_ms);
+        if *self.excess_delay_ms.borrow() != excess_delay_ms {
+            self.excess_delay_ms.send_replace(excess_delay_ms);
         }
         let change_count = self.gateway.height() + self.gateway.statistics().publication_count;
         if *self.changes.borrow() != change_count {

@@ -1,6 +1,7 @@
 //! A gateway whose uplink has a limited bandwidth.
 
 use curlew_api::Wait;
+use curlew_gateway::Request;
 use curlew_rules::{Policy, SizeClass};
 use curlew_sim::{Config, Fault, LinkConditions, Simulation};
 
@@ -93,6 +94,102 @@ fn replicas_share_an_uplink_without_a_refusal() {
 #[test]
 fn file_uses_a_faster_uplink_without_a_refusal() {
     assert_file_uses_uplink(100.0, 30, 1, 2000);
+}
+
+/// Whether the HTTP server would answer a submission with 429.
+fn is_rejecting(simulation: &Simulation) -> bool {
+    let now_ms = simulation.get_local_time(GATEWAY);
+    simulation.get_gateway(MEMBER).unwrap().get_excess_delay_ms(now_ms) > Some(0)
+}
+
+#[test]
+fn three_times_the_capacity_keeps_the_goodput_and_bounds_the_latency() {
+    const MEGABITS_PER_SECOND: f64 = 100.0;
+    const STEP_MS: u64 = 20;
+    /// Starts after the verdicts of the burst that the gateway admits at first.
+    const MEASURED_MS: std::ops::Range<u64> = 7000..13_000;
+    let mut simulation = start_with_uplink(MEGABITS_PER_SECOND, 30, 1);
+    let payment_ms = get_sending_time_ms(&simulation, 1, MEGABITS_PER_SECOND);
+    let request_length = (3.0 * STEP_MS as f64 / payment_ms).ceil() as usize;
+    let (mut open_payments, mut latencies_ms, mut peak_count) = (Vec::new(), Vec::new(), 0);
+    for time_ms in (0..MEASURED_MS.end).step_by(STEP_MS as usize) {
+        let has_verdict = |(payment, _): &mut (usize, u64)| {
+            simulation.get_state(*payment).is_some_and(|it| it.get_outcome().is_some())
+        };
+        let finished = Vec::from_iter(open_payments.extract_if(.., has_verdict));
+        if MEASURED_MS.contains(&time_ms) {
+            latencies_ms.extend(finished.iter().map(|(_, start_ms)| time_ms - start_ms));
+            peak_count = peak_count.max(open_payments.len());
+        }
+        if !is_rejecting(&simulation) {
+            let payments = simulation.submit_payments(MEMBER, request_length, 0);
+            open_payments.extend(payments.into_iter().map(|payment| (payment, time_ms)));
+        }
+        simulation.run_for(STEP_MS);
+    }
+    latencies_ms.sort_unstable();
+    let [p50_ms, p99_ms] = [50, 99].map(|it| latencies_ms[latencies_ms.len() * it / 100]);
+    let goodput = latencies_ms.len() as f64 * payment_ms / MEASURED_MS.count() as f64;
+    let report = format!(
+        "goodput {goodput:.3}, p50 {p50_ms} ms, p99 {p99_ms} ms, {peak_count} open payments of {payment_ms} ms"
+    );
+    println!("{report}");
+    assert!(
+        goodput >= 0.9 && p99_ms <= 1500 && peak_count as f64 * payment_ms <= 1500.0,
+        "{report}"
+    );
+    wait_for_verdicts(&mut simulation, &Vec::from_iter(open_payments.iter().map(|it| it.0)));
+    assert_eq!(count_refused_attempts(&simulation), 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn file_uses_the_uplink_although_its_requests_are_rejected() {
+    const REQUEST_LENGTH: usize = 250;
+    let mut simulation = start_with_uplink(20.0, 30, 1);
+    let (start_ms, mut payments, mut rejection_count) = (simulation.now_ms(), Vec::new(), 0);
+    while payments.len() < 5 * REQUEST_LENGTH {
+        let now_ms = simulation.get_local_time(GATEWAY);
+        match simulation.get_gateway(MEMBER).unwrap().get_excess_delay_ms(now_ms) {
+            // The longest delay that the client chooses.
+            Some(excess_ms @ 1..) => {
+                rejection_count += 1;
+                simulation.run_for(excess_ms.clamp(40, 2000));
+            }
+            _ => {
+                payments.extend(simulation.submit_payments(MEMBER, REQUEST_LENGTH, 0));
+                simulation.run_for(700);
+            }
+        }
+    }
+    wait_for_verdicts(&mut simulation, &payments);
+    let duration_ms = (simulation.now_ms() - start_ms) as f64;
+    let utilization = get_sending_time_ms(&simulation, payments.len(), 20.0) / duration_ms;
+    println!("utilization {utilization:.3}, {rejection_count} rejections");
+    assert!(utilization >= 0.8 && rejection_count >= 3, "{utilization}, {rejection_count}");
+    assert_eq!(count_refused_attempts(&simulation), 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn overloaded_gateway_rejects_new_payments_and_answers_repetitions() {
+    let mut simulation = start_with_uplink(20.0, 30, 1);
+    let payments = simulation.submit_payments(MEMBER, 500, 0);
+    assert!(simulation.run_until(2000, is_rejecting));
+    let repetition = Request::SubmitPayments(vec![simulation.get_payment(payments[499]).clone()]);
+    assert!(simulation.execute_request(GATEWAY, repetition).is_ok());
+    let late = simulation.submit_payments(MEMBER, 1, 0);
+    assert_eq!(simulation.get_state(late[0]), None);
+    wait_for_verdicts(&mut simulation, &[payments, late].concat());
+    assert_clean(simulation);
+}
+
+#[test]
+fn ledger_stall_causes_no_overload() {
+    let mut simulation = start_with_uplink(20.0, 30, 1);
+    simulation.begin_fault(Fault::LedgerStall);
+    simulation.submit_payments(MEMBER, 500, 0);
+    assert!(!simulation.run_until(10_000, is_rejecting));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::bulk::RequestSplitter;
 use crate::gateways::Gateways;
 use crate::payment_file::Row;
 
-/// Below the number of unfinished payments at which a gateway responds with 429.
+/// Below the number of unfinished payments at which a gateway responds with 429 even in a burst.
 const MAX_MEMBER_PAYMENT_COUNT: usize = 45_056;
 const MAX_REQUEST_PAYMENT_COUNT: usize = 1024;
 

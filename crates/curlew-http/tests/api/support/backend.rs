@@ -28,6 +28,8 @@ pub struct State {
     pub is_starting: bool,
     /// The number of submissions that will still fail with `Overloaded`.
     pub overload_count: usize,
+    /// The result of `get_excess_delay`.
+    pub excess_delay: Option<std::time::Duration>,
     /// Whether `get_status` never returns.
     pub is_stalled: bool,
     /// Whether `check_recency` fails.

@@ -54,6 +54,10 @@ impl GatewayBackend for TestBackend {
         }
     }
 
+    fn get_excess_delay(&self) -> Option<std::time::Duration> {
+        self.lock_state().excess_delay
+    }
+
     fn get_genesis(&self) -> Value {
         json!({"network": "test"})
     }
