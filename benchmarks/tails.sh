@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: tails.sh EXECUTABLE RATE:SECONDS:ROUND_TRIP_MS FAULT...
-# Needs jq. Starts the default cluster with 400,000 listed keys, and applies the load once for each FAULT, which begins in
-# second 2. Prints the p99 of each second, and `settled_p99`, the median of those in the second half. The faults:
+# Needs jq. Starts the default cluster with 400,000 listed keys, and applies the load once for each FAULT, which begins about
+# 2 s into it. Prints the p99 of each second, and `settled_p99`, the median of those in the second half. The faults:
 #   none        a healthy network
 #   busy:N      each firm is paused at random for 5 to 200 ms, N% of the time
 #   stolen      the same for 5 to 50 ms, 30% of the time
@@ -52,6 +52,8 @@ for fault in "$@"; do
     "${bench[@]}" --duration 3 >/dev/null 2>&1 || true
     steal=$(read_steal); read -r attested verified < <(count_shares)
     "${bench[@]}" --duration "$seconds" --timeline > "$directory/report.json" 2>/dev/null &
+    # `bench` takes a while to start its load.
+    while kill -0 $! 2>/dev/null && [ "$(count_shares)" = "$attested $verified" ]; do sleep 0.2; done
     sleep 2; begin_fault "$fault"; wait || true
     read -r end_attested end_verified < <(count_shares)
     jq --raw-output --arg fault "$fault" --argjson ticks $(($(read_steal) - steal)) \

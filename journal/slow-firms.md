@@ -31,6 +31,24 @@ sync or proof in 100 takes up to 120 ms there, which is most of the healthy p99.
 The mixed faults cost 4 to 11% of the p99, against 30 to 40%. Their worst second depends on whether 1% of its payments draw both the killed firm and the liar,
 which forces a retry. Random pauses cost what they did.
 
+On real processes, `benchmarks/tails.sh` ran three times on one machine of 32 cores, with an emulated round trip of 30 ms and one executable for both sides. The host withheld much
+CPU time in some runs, so each figure has its stolen seconds in brackets. The faults began with the load. *Settled* is the median p99 of the second half's seconds.
+
+| | before | after |
+| --- | --- | --- |
+| 10,000/s for 12 s, healthy, settled | 410 (3), 676 (38), 1,376 (56) | 799 (54), 774 (35), 336 (1) |
+| mixed, settled | 754 (14), 639 (12), 545 (0) | 659 (59), 594 (24), 371 (0) |
+| mixed, worst second | 1,139, 1,327, 1,532 | 2,163, 1,458, 750 |
+| 3 firms killed, worst second | | 1,057 (1), 1,319 (25), 1,139 (2) |
+| 3 firms frozen, worst second | | 1,548 (9), 1,147 (22), 1,384 (1) |
+| a list of 400,000 keys changes, worst second | | 336 (0), 1,253 (34), 371 (0) |
+| shares at substitutes, healthy at 10,000/s | 1.4%, 2.4%, 5.1% | 0.3%, 3.0%, 0.1% |
+| the same at 20,000/s for 5 s | 10.7% (35), 9.4% (4), 1.4% (0) | 0.4% (0), 6.2% (5), 8.4% (38) |
+
+Only the third run compares mixed faults without stolen time: 545 ms before and 371 after, which is 1.10 times the healthy p99. The first second of an outage of three firms still exceeds 1 s.
+An overloaded machine still sends 6 to 8% of its shares to substitutes. I did not find out whether those win, or whether the wait's limit of 150 ms is too short there.
+The runs with a changed list lasted 5 s, and I did not check in which second it came into force.
+
 ## Finding a slow auditor
 
 | option | result |
