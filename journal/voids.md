@@ -37,8 +37,17 @@
 - **The endpoint of `exposure` is `headroom`,** since `/v1/days/{date}/exposure` lists the intraday verdicts.
 - **The rows of open totals are local to a gateway's index,** so segments are unchanged. The price is 503 after a start from a segment, until the next checkpoint.
 
+## Measurements
+
+- `curlew-sim --voids --first-seed 1000 --seed-count 150`: 149 seeds keep every invariant; seed 1019 is below.
+- With 40 members that each have one open group, a simulated checkpoint causes 294 requests and 241 replies for `exposure` (`checkpoint::sent_totals`).
+
 ## Open
 
+- **The cost of voids at 20,000 payments/s is not measured.** The target is 5% of the p99 and the CPU with 2% voided. Compare `benchmarks/measure.sh` with and without
+  `CLUSTER_OPTIONS=--voidable BENCH_OPTIONS='--void-fraction 0.02'`.
+- Seed 1019 of `--voids` violated `CoveredOrStale` when voids were added: a gateway whose batches came from a segment omitted the `stale` row of a group without any verdict. No row read `pass`.
+  The likely cause, which is not confirmed, is that fragmented chunks exhaust `MAX_PAGE_CHUNK_COUNT` in `add_overdue_accounts`.
 - A batch is unsettled for segments until its window ends, so a mix of voidable and other members fragments the chunks of a segment. The cost is not measured.
 - The test of a receiver's traffic compares the kinds of frames, not their times, and verifies no advice.
 - Apart from the planted bug `EarlyVoid`, no defence was removed to see its test fail.
