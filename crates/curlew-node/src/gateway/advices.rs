@@ -259,7 +259,7 @@ async fn locate_advice(
             )));
         }
         (None, Some(Finality::Voided)) => Finality::Voided,
-        // Only a position from before any void has neither a certificate nor a logged transaction.
+        // The advice log and the copy of commitments give the transactions of final payments only.
         (None, _) => Finality::Final,
     };
     let (transaction, outcome) = match (&advice.certificate, indexed) {

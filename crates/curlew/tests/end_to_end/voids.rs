@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::harness::disks::prune_blocks;
 use crate::harness::{TestCluster, select_columns, wait_until};
 
 const DATE: &str = "2027-01-08";
@@ -113,6 +114,30 @@ fn day_with_voided_and_timed_out_payments_passes() {
     cluster.write_file("late.csv", "member,payment_id\nm01,a\n");
     assert_eq!(run_and_select(&cluster, "void late.csv", &["finality"]), json!([["final"]]));
     assert_eq!(close_day(&cluster, [-90, 85, 5]), json!(vec![["pass", "pass"]; 3]));
+}
+
+/// A gateway that starts with an empty disk takes version 1 for every earlier position.
+#[test]
+fn voided_payment_gets_no_receipt_from_an_advice_without_its_certificate() {
+    let cluster = start_cluster("--void-if-failed --voidable --void-window 30s");
+    let rows = ["a,m01,m02,C1,90", "b,m01,m02,LISTED1,70", "c,m01,m02,C1,10"];
+    write_payments(&cluster, "p.csv", &rows);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.write_file("v.csv", "member,payment_id\nm01,c\n");
+    assert_eq!(run_and_select(&cluster, "void v.csv", &["finality"]), json!([["voided"]]));
+    let mut advices = cluster.run_command("advice create p.csv --all --member m01").expect_json();
+    for advice in advices.as_array_mut().unwrap() {
+        advice["version"] = json!(1);
+        advice.as_object_mut().unwrap().remove("certificate");
+    }
+    cluster.write_file("advices.json", advices.to_string());
+    prune_blocks(&cluster);
+    cluster.run_command("cluster stop m02").expect_success();
+    std::fs::remove_dir_all(cluster.get_path("cluster/nodes/m02/data")).unwrap();
+    cluster.run_command("cluster start m02 --disk-lost").expect_success();
+    let execution = cluster.run_command("advice verify advices.json --idempotency-key k");
+    let rows: Vec<Value> = serde_json::from_str(&execution.stdout).unwrap();
+    assert_eq!(json!(select_columns(&rows, &["valid"])), json!([[true], [false], [false]]));
 }
 
 #[test]

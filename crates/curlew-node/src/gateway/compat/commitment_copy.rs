@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use curlew_api::Finality;
 use curlew_crypto::Digest;
 use curlew_disk::write_durably;
 use curlew_http::BackendError;
@@ -41,14 +42,16 @@ struct CopiedTransaction {
     leaf: Digest,
     member: MemberId,
     policy_version: u64,
-    /// `None` unless it is a payment with a verdict.
+    /// `None` unless it is a final payment with a verdict. A sender can remove the certificate from the advice
+    /// of a voided one, and no payment that has a genuine advice of version 1 was ever voidable.
     outcome: Option<Outcome>,
 }
 
 impl CopiedTransaction {
     fn new(batch: &BatchRecord, position: u64, leaf: Digest) -> Self {
-        let outcome =
-            batch.get_state(position).get_outcome().filter(|_| !batch.is_statement(position));
+        let state = batch.get_state(position);
+        let is_final = state.get_finality() == Some(Finality::Final);
+        let outcome = state.get_outcome().filter(|_| is_final && !batch.is_statement(position));
         Self { leaf, member: batch.member, policy_version: batch.policy_version, outcome }
     }
 }
