@@ -115,7 +115,7 @@ enum Command {
     Exposure(day_totals::TotalsArguments),
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
-    /// Void payments, so that they count toward no daily total
+    /// Void every payment of a file, or of a table with the columns member and payment_id
     Void(void::VoidArguments),
     /// Check a payments or balances file without a cluster and print what it holds
     Validate(payments::ValidateArguments),

@@ -1,6 +1,5 @@
 //! `curlew void`.
 
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,8 +10,9 @@ use curlew_client::api::{Finality, MAX_PAYMENT_COUNT};
 use curlew_formats::{PaymentKey, read_payment_keys};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::arguments::{TargetArguments, parse_seconds};
+use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
 use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
+use crate::gateways::Gateways;
 use crate::output::{Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 
@@ -20,8 +20,8 @@ const COLUMNS: [&str; 4] = ["member", "payment_id", "status", "finality"];
 
 #[derive(Args)]
 pub struct VoidArguments {
-    /// A CSV file with the columns member and payment_id; `-` is stdin. Every row is voided
-    file: PathBuf,
+    #[command(flatten)]
+    file: PaymentFileArguments,
     /// The longest wait for the results
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
@@ -30,10 +30,8 @@ pub struct VoidArguments {
 }
 
 pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Result<()> {
-    let file = PaymentFile::open(&arguments.file, Default::default())?;
-    let keys =
-        read_payment_keys(file.open_source()?).map_err(|error| error.with_path(file.path()))?;
-    let gateways = arguments.target.load_own_gateways()?;
+    let (file, gateways) = (arguments.file.open_file()?, arguments.target.load_own_gateways()?);
+    let keys = read_keys(&file, &gateways).await?;
     // A single configuration takes every row, and a void of another member's id would end that id for this one.
     let check_member = |key: &PaymentKey| {
         let member = gateways.members().get_id(&key.member);
@@ -79,4 +77,32 @@ pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Resul
         );
     }
     fail_on_errors(errors)
+}
+
+/// Returns the ids that `submit` gives the payments of `file`, or those of a table that has no payments.
+async fn read_keys(file: &PaymentFile, gateways: &Gateways) -> anyhow::Result<Vec<PaymentKey>> {
+    if file.read_chunks().is_err() {
+        let keys = read_payment_keys(file.open_source()?);
+        return Ok(keys.map_err(|error| error.with_path(file.path()))?);
+    }
+    let (keys, has_former_records) = collect_keys(file).await?;
+    // The search needs a running gateway, whereas a void waits for one.
+    if !has_former_records {
+        return Ok(keys);
+    }
+    file.resolve_former_ids(gateways).await?;
+    Ok(collect_keys(file).await?.0)
+}
+
+/// Also returns whether an earlier release may have accepted one of the payments in another form.
+async fn collect_keys(file: &PaymentFile) -> anyhow::Result<(Vec<PaymentKey>, bool)> {
+    let (mut chunks, mut keys) = (file.read_chunks_with_origins()?, Vec::new());
+    let mut has_former_records = false;
+    while let Some(payments) = chunks.recv().await {
+        for ((line, record), origin) in payments? {
+            has_former_records |= !origin.former_records.is_empty();
+            keys.push(PaymentKey { line, member: record.member, payment_id: record.payment_id });
+        }
+    }
+    Ok((keys, has_former_records))
 }

@@ -66,6 +66,13 @@ fn transaction_keeps_the_id_of_its_message_and_a_possible_resend_is_marked() {
             select_columns(&cluster.run_command("submit p.csv").expect_rows(), &columns),
             expected
         );
+        // A void of the id of the UETR would call the payment voided, although it is in the totals.
+        for arguments in ["void p.csv", "void p.xml"] {
+            let rows = cluster.run_command(arguments).expect_rows();
+            let mut actual = select_columns(&rows, &["payment_id", "finality"]);
+            actual.dedup();
+            assert_eq!(json!(actual), json!([["M-7/E", "final"]]), "{arguments}");
+        }
     }
     // Release 0.3.0 did not read such a line, so its verdict does not cover it.
     let address = "</Nm><PstlAdr><AdrLine>DE89370400440532013000</AdrLine></PstlAdr>";
