@@ -45,3 +45,23 @@ The bounds are in [the security model](../docs/security.md#bounds). Each has a p
 | A gateway without its index and any ledger node answers 503. | A fix exists, but is not cheap: each deal could carry the id tag under a MAC, and each auditor index it. That adds bytes and an index to every share, and shows auditors which attempts are one payment. The case of a kill costs a flush before each verdict. |
 | A retry waits for `restore-advices` after most logs are lost. | Not refuted. |
 | The same after processes were removed. | Narrower than stated: a remaining process that has the confirmed mark gives the receipt. For the rest, refusing the start until the log is copied was proposed, and rejected. The retry would wait for a manual step all the same, the member's payments would stop meanwhile, and a dead machine could not be removed. A copy before the start is also unsafe, since removed processes that still run can accept advices until they see that start. |
+
+## Changes after afbbe039
+
+Another model that wrote none of them compared each test function of afbbe039 with its successor, also commit by commit, and read the changes of the test helpers.
+It did not run those tests. No test is ignored, and no seed or time limit changed beyond this table.
+
+| test | listed | as strict as before |
+| --- | --- | --- |
+| `retries_exclude_two_liars_*` | yes | **No.** Any retry may now include a liar that no honest auditor has accused, if it excludes the accuser, which is the other liar. The former assertion is false on the new draw of seed 9, so it was not restored. 3 of 12 seeds must still meet it. |
+| Random seeds, `may_lose_log` | yes | **No.** The bound on lost witness logs lasts until the verdict is recorded, as the security model now requires. The invariant `DurableVerdicts` is new. |
+| `part_of_an_ordinary_name_matches_nobody` | yes | **No.** Six names such as `Bosch, Juan` now match a listed `Bosch GmbH`. That is K4, whose expected failure remains. |
+| Ordinary address lines | yes | **No.** They may add candidate keys. The test still forbids a required key, and a match of four listed names. |
+| Three tests of verdicts in a stall | yes | Only with vote receipts dropped. With receipts, a killed gateway without a ledger node answers 503, which a new test asserts. |
+| `each_claim_has_its_own_mask`, `any_three_shares_*` | in part | Yes, for the new proof. The direct check starts at claim 2 instead of 1, and the answer's check covers all claims. The shares of messages have two tests of their own. |
+| The proof's summary, digest, step count and error kind | yes | Yes. Every message share and claim is changed singly, and must be rejected. |
+| `gateway_resolves_its_undecided_batch_*`, K7, `record_of_version_1_is_read` | the first two | Stricter: each has a further case. |
+| Two set-ups that repeat until a draw fits; filters of answers and counter requests; the delay, wake-up and counter tests that moved | yes | Yes. |
+| The expected failure of a leaver without its disk | yes | Yes. It is scripted, and no longer depends on a seed. |
+| New fields such as `finality`; invariants that leave out voided payments | yes | Yes. |
+| The tests of the adaptive leader timeout and of the own TLS record layer | the first | They left with their code, which was never released. |

@@ -50,3 +50,23 @@ the divided beacon shares; and the AVX2, VAES and IFMA kernels. The IFMA kernels
 
 A new protocol version or commitment changes every simulated draw. Three tests that passed by a thin margin failed that way, and one expected failure passed.
 A sweep of 100 seeds with a slowest time of 59 s did not show that a bound of 60 s holds.
+
+## Upgrades and voids, as their operators use them
+
+A model that wrote none of them followed [the upgrade procedure](../docs/deployment.md#upgrades) and [the member guide](../docs/member-guide.md) on real processes: 10 firms from
+`curlew init`, each with its own `--config`, and 2 to 4 members at about 30 payments a second each. The host was overloaded, so gaps between verdicts were not judged.
+
+| runs | faults | result |
+| --- | --- | --- |
+| 4 rolling upgrades, 30,450 payments | installs before `prepare`, staggered approvals, rollbacks at each step, both `--force` options, lost disks under either release, a key rotation, pruned blocks, and a kill of every node when 3 had switched | Every verdict was right, every resubmission kept its position, and every day closed with a pass. |
+| 0.3.0 to this release, 1,550 payments | a stop under load during a refresh | The same. Earlier advices, certificates and pacs.008 files held. A message with a listed BIC in an `AdrLine` keeps its earlier `pass`, with the mark `earlier_release`. |
+| 2 days of voids, 4,854 ids | racing submissions, voids, lookups and advices; kills, pauses, lost disks, replicas with different terms, a key rotation, pruned blocks, the cut-off | No id had two outcomes. True balances passed, and the member that credited a voided payment failed. |
+
+| find | result |
+| --- | --- |
+| A voided payment's advice got a `final` receipt once it was relabelled as version 1, at a gateway that had started on an empty disk after the payment's blocks were pruned. | Fixed: the copy of commitments has the verdicts of final payments only. |
+| `curlew void` called a pacs.008 voided that 0.3.0 had accepted under another id, and that was in the totals. | Fixed for a payments file. A bare id of a UETR, as in the API, still names only itself. |
+| A ledger node that was down during the activation exited with a decoding error. | It says `upgrade required`. |
+| `protocol require` overlooks a stopped replica. `verify --require-final` accepts a voided payment. | Documented. |
+
+A restarted auditor was sometimes unready for 11 to 24 s, probably for the penalty of its missing acknowledgements. Voids during a rolling upgrade, and lying nodes, were not tried.
