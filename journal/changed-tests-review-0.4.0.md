@@ -57,6 +57,8 @@ It did not run those tests. No test is ignored, and no seed or time limit change
 | Random seeds, `may_lose_log` | yes | **No.** The bound on lost witness logs lasts until the verdict is recorded, as the security model now requires. The invariant `DurableVerdicts` is new. |
 | `part_of_an_ordinary_name_matches_nobody` | yes | **No.** Six names such as `Bosch, Juan` now match a listed `Bosch GmbH`. That is K4, whose expected failure remains. |
 | Ordinary address lines | yes | **No.** They may add candidate keys. The test still forbids a required key, and a match of four listed names. |
+| Seven tests of advice receipts | yes | **No.** They retry a receipt with `reaudits_incomplete`, so the first need not be complete. Requiring that was a timed assertion. Every retry must have equal verdicts and finality. |
+| The expected failure of K8 | yes | Its link delay rose from 150 to 170 ms, since no seed below 200 was late. The passing tests keep their delays. |
 | Three tests of verdicts in a stall | yes | Only with vote receipts dropped. With receipts, a killed gateway without a ledger node answers 503, which a new test asserts. |
 | `each_claim_has_its_own_mask`, `any_three_shares_*` | in part | Yes, for the new proof. The direct check starts at claim 2 instead of 1, and the answer's check covers all claims. The shares of messages have two tests of their own. |
 | The proof's summary, digest, step count and error kind | yes | Yes. Every message share and claim is changed singly, and must be rejected. |

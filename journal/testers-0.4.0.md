@@ -60,7 +60,7 @@ A model that wrote none of them followed [the upgrade procedure](../docs/deploym
 | --- | --- | --- |
 | 4 rolling upgrades, 30,450 payments | installs before `prepare`, staggered approvals, rollbacks at each step, both `--force` options, lost disks under either release, a key rotation, pruned blocks, and a kill of every node when 3 had switched | Every verdict was right, every resubmission kept its position, and every day closed with a pass. |
 | 0.3.0 to this release, 1,550 payments | a stop under load during a refresh | The same. Earlier advices, certificates and pacs.008 files held. A message with a listed BIC in an `AdrLine` keeps its earlier `pass`, with the mark `earlier_release`. |
-| 2 days of voids, 4,854 ids | racing submissions, voids, lookups and advices; kills, pauses, lost disks, replicas with different terms, a key rotation, pruned blocks, the cut-off | No id had two outcomes. True balances passed, and the member that credited a voided payment failed. |
+| 3 days of voids, 7,589 ids | racing submissions, voids, lookups and advices; kills, pauses, lost disks, replicas with different terms, a key rotation, pruned blocks, the cut-off | No id had two outcomes. True balances passed, and the member that credited a voided payment failed. |
 
 | find | result |
 | --- | --- |
