@@ -19,6 +19,7 @@ import { getToken } from "./token.js";
  * @property {string} member
  * @property {number} policy_version
  * @property {Record<Rule, Verdict>} verdicts
+ * @property {"voidable" | "voided" | "final"} finality
  * @property {string} [settlement_date]
  * @property {string} [currency]
  * @property {string} [time]

@@ -40,6 +40,7 @@ const CSV_COLUMNS = {
   settlement_date: (row) => row.settlement_date,
   currency: (row) => row.currency,
   time: (row) => row.time,
+  finality: (row) => row.finality,
 };
 
 /** The query of the rows that are shown. @type {Record<string, string>} */
