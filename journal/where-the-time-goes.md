@@ -35,7 +35,7 @@ benchmarks/breakdown.py report *.json
 | 50,000/s for 20 s | 28,000 | 2,154 | over 15,000 | |
 | 100,000/s for 20 s | 28,000 | over 15,000 | | |
 
-No verdict was wrong. The run with faults followed the overload, and its first seconds were still slow.
+No verdict was wrong. A rate counts until the last verdict. The run with faults followed the overload, and its first seconds were still slow.
 
 Stages at 20,000/s, in ms. A machine's figure is the p99 of its own nodes. The last 4 stages are the holders' part of `audit`.
 
@@ -64,3 +64,59 @@ Machines at 20,000/s: the median, and the range. *Busy* includes the tunnel. *Ru
   I did not separate the tunnel's limit from the congestion window's.
 
 So the first gain is fewer hops and fewer waits for all, and the second less CPU for each hop. By `perf`, gateways take 35% of the CPU, auditors 33%, ledger nodes 28% and the generator 4%.
+
+## Commit df79f6f9
+
+This has vote receipts, the suspension of slow firms, and the cheaper links, proof and ledger nodes. The machines are new ones of the same kind, and their hosts withheld more:
+in every run, the worst machine lost 56 to 62% of its time. These are alternating runs of 30 s at 20,000/s, each on a new network after a warm-up of 8 s.
+
+| build | p50, ms | p99, ms | nodes running, cores | stolen from the median machine |
+| --- | --- | --- | --- | --- |
+| 05534e60 | 914 | 4,297 | 39.8 | 18% |
+| df79f6f9 | 432 | 1,137 | 28.8 | 17% |
+| 05534e60 | 889 | 4,280 | 38.7 | 16% |
+| df79f6f9 | 363 | 803 | 28.7 | 8% |
+| 05534e60 | 734 | 2,628 | 39.1 | 10% |
+| df79f6f9 | 448 | 1,179 | 30.5 | 14% |
+
+The p99 is 0.19 to 0.45 of the preceding run's, and the CPU 0.72 to 0.78. The baseline's tail is a backlog at its limit, so quiet hosts may give a smaller gain. The p50 is 4 to 5 times the limit of 90 ms.
+The warm-ups had a p99 of 2.9 to 5.0 s, against the baseline's 1.9 to 3.5: **a cold start is no better, and perhaps worse.** The gateways had no `uplink_megabits_per_second`.
+
+| further load, one run each | audited a second | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 400/s for 12 s | all | 244 | 368 |
+| 20,000/s; from second 10, one firm is dead and one runs 20% of the time | all | 645 | 1,554 |
+| 50,000/s for 20 s, before [admission by delay](overload.md) | 98% of the payments within the timeout of 15 s | 626 | over 15,000 |
+
+No verdict was wrong. With faults, three firms were dead or slow, since one host withheld 60%, and only two can leave the draw. That p99 is 1.3 to 1.9 times that of the runs above.
+
+Stages of the first run of df79f6f9, whose p99 is the median of the three, in ms:
+
+| stage | p50 at 400/s | p50 | p90 | p99 | median machine | 90% of the machines | last machine | waits for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 1 | 1 | 15 | 94 | 54 | 171 | 171 | the congestion window |
+| `ordering` | 119 | 151 | 231 | 411 | 404 | 440 | 440 | 5δ, a proposal, 3 syncs, and the ninth node twice |
+| `proof` | 1 | 10 | 35 | 88 | 66 | 142 | 142 | a core |
+| `audit` | 114 | 227 | 356 | 681 | 393 | 838 | 838 | 5δ, and 3 syncs |
+| `audit_delivery` | 3 | 33 | 116 | 368 | 323 | 455 | 1,154 | the gateway's proofs and its burst of shares |
+| `audit_storage` | 3 | 16 | 52 | 133 | 93 | 144 | 347 | the lane's other deals, and a sync |
+| `audit_acceptance` | 49 | 78 | 138 | 203 | 207 | 231 | 252 | 2δ, the last holder and the ninth witness |
+| `audit_evaluation` | 1 | 16 | 27 | 89 | 78 | 127 | 176 | the lane's other batches |
+
+| machines | CPU busy, % | stolen, % | nodes running, cores | runnable | sent, MB/s | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 firms | 34 (21 to 42) | 9 (2 to 62) | 1.48 (1.21 to 1.83) | 0.29 (0.11 to 1.87) | 13 (5 to 15) | 14 (10 to 41) |
+| 8 of gateways | 23 (22 to 29) | 18 (7 to 53) | 1.31 (1.10 to 1.47) | 0.25 (0.11 to 1.26) | 62 (59 to 138) | 2 (1 to 8) |
+
+The last holder in every stage is the firm that lost 62%. The last gateways are the busiest member's and two machines that lost about half. At 50,000/s the busiest gateway sent 386 MB/s,
+and the backlog was on the gateways' machine that lost 61%. By `perf`, gateways take 38% of the CPU, ledger nodes 31%, auditors 28% and the generator 3%.
+
+## What stands in the way
+
+| distance | cause | measurement |
+| --- | --- | --- |
+| 90 to 170 ms | Shares follow the draw, and the draw follows the block. | [The rejected draws](vote-receipts.md#options) |
+| 170 to about 240 ms | Six syncs in series, and 2 to 6 ms for each hop. | [The trace](shorter-path.md#trace) |
+| 240 to about 400 ms under load | A block's shares leave in one burst, and each step waits for the last of them. | From 400/s to 20,000/s, `audit` grows by 113 ms and `ordering` by 32. |
+| the p99 | Paused hosts. At most 2 firms can be left out, and a member's own slow machine cannot. | The last columns above |
+| CPU | The cost of a wake-up and the work for each block. Saved CPU becomes more blocks. | [Links](link-cost.md), [ledger nodes](ledger-cost.md) |
