@@ -1,6 +1,7 @@
 //! The records of a history, grouped by payment and by position.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use curlew_api::{Finality, PaymentState, PaymentStatus, Transaction, VerdictPage};
 use curlew_messages::certificate::{Claims, FinalVerdict, TransactionCertificate};
@@ -10,7 +11,7 @@ use curlew_rules::{
     StatementRecord,
 };
 
-use crate::{Event, Fault, Record};
+use crate::{AdvicePresentation, Event, Fault, Record};
 
 /// A history that cannot be checked.
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +96,12 @@ pub(crate) struct Facts<'a> {
     pub accepted_statements: Vec<(&'a StatementRecord, u16)>,
     /// The records of days, re-audits and repairs.
     pub maintenance_events: Vec<(Interval, &'a Event)>,
+    /// By gateway and position, when a stream first delivered the final state.
+    pub delivery_times_ms: BTreeMap<(&'a str, u64), u64>,
+    /// The positions that a gateway's stream has passed.
+    pub stream_ranges: Vec<(Interval, &'a str, Range<u64>)>,
+    /// By position.
+    pub presentations: BTreeMap<u64, Vec<(Interval, &'a AdvicePresentation)>>,
     pub faults: Vec<(Interval, &'a Fault)>,
     /// When the last request was sent.
     pub end_ms: u64,
@@ -134,6 +141,9 @@ impl<'a> Facts<'a> {
             certificates: Vec::new(),
             accepted_statements: Vec::new(),
             maintenance_events: Vec::new(),
+            delivery_times_ms: BTreeMap::new(),
+            stream_ranges: Vec::new(),
+            presentations: BTreeMap::new(),
             faults: faults.collect(),
             end_ms: 0,
         };
@@ -227,6 +237,28 @@ impl<'a> Facts<'a> {
             }
             Event::Transaction { gateway, transaction } => {
                 self.add_transaction(time, gateway, transaction);
+                if !transaction.is_pending() {
+                    let entry = self.delivery_times_ms.entry((gateway, transaction.position));
+                    entry.and_modify(|it| *it = time.end_ms.min(*it)).or_insert(time.end_ms);
+                }
+            }
+            Event::StreamProgress { gateway, .. }
+            | Event::AdvicePresentation(AdvicePresentation { gateway, .. })
+                if self.is_byzantine(gateway) => {}
+            Event::StreamProgress { gateway, positions } => {
+                self.stream_ranges.push((time, gateway, positions.clone()));
+            }
+            Event::AdvicePresentation(presentation) => {
+                let position = presentation.position;
+                self.presentations.entry(position).or_default().push((time, presentation));
+                if let Some(Ok(receipt)) = &presentation.result {
+                    let (member, policy_version) = (&receipt.member, receipt.policy_version);
+                    let outcome = receipt.verdicts.to_outcome();
+                    // The verdict may be from the advice's certificate, and says nothing about a listing.
+                    let observation =
+                        Observation { time, gateway: "", member, policy_version, outcome };
+                    self.add_observation(position, observation);
+                }
             }
             Event::Statement { record, revision, status } => {
                 let is_accepted = *status == PaymentStatus::Accepted;

@@ -3,6 +3,7 @@
 //! The checker knows nothing but the [`Record`]s, so it judges a real cluster and the simulator
 //! alike. `docs/simulation.md` lists the checks. A history holds payments in plaintext.
 
+mod advices;
 mod checkpoints;
 mod days;
 mod facts;
@@ -19,7 +20,9 @@ use std::fmt;
 
 use facts::Facts;
 pub use facts::HistoryError;
-pub use record::{Event, Fault, ReauditResult, Record, read_records, write_records};
+pub use record::{
+    AdvicePresentation, Event, Fault, ReauditResult, Record, read_records, write_records,
+};
 pub use timeliness::{
     PROMISED_COMMITTEE_SIZE, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD, VERDICT_TIMEOUT_MS,
 };
@@ -44,7 +47,8 @@ pub enum Promise {
     RefusalIsFinal,
     /// No payment is both voided and final, and a voided id is never accepted afterwards.
     OneFinality,
-    /// A listing is in ledger order and omits no accepted transaction.
+    /// A listing is in ledger order and omits no accepted transaction, and a stream's cursor passes
+    /// none before its verdict.
     CompleteListings,
     /// A certificate verifies offline and is for the requested position.
     ValidCertificates,
@@ -56,6 +60,10 @@ pub enum Promise {
     LatePaymentsRefused,
     /// Once repairs have finished, every transaction has 7 holders.
     RestoredHolders,
+    /// Listings and certificates state the currency and the settlement date of the payment.
+    CorrectTerms,
+    /// A valid advice gets receipts under exactly one idempotency key.
+    AdviceAcceptedOnce,
 }
 
 /// A broken promise.
@@ -94,6 +102,8 @@ pub struct Report {
     pub listing_count: usize,
     /// Certificates checked.
     pub certificate_count: usize,
+    /// Distinct advices presented.
+    pub advice_count: usize,
     /// Daily verdicts compared with the plaintext evaluation.
     pub daily_verdict_count: usize,
     /// Re-audit verdicts compared with the plaintext evaluation.
@@ -105,7 +115,7 @@ impl fmt::Display for Report {
         write!(
             formatter,
             "{} violations in {} payments, {} transactions, {} evaluated verdicts, {} refusals, {} \
-             listings, {} certificates, {} daily verdicts and {} re-audit verdicts",
+             listings, {} certificates, {} advices, {} daily verdicts and {} re-audit verdicts",
             self.violations.len(),
             self.payment_count,
             self.transaction_count,
@@ -113,6 +123,7 @@ impl fmt::Display for Report {
             self.refused_count,
             self.listing_count,
             self.certificate_count,
+            self.advice_count,
             self.daily_verdict_count,
             self.reaudit_verdict_count,
         )
@@ -147,6 +158,9 @@ pub fn check_history(records: &[Record]) -> Result<Report, HistoryError> {
     reaudits::check_reaudits(&facts, &payments, &mut report);
     repairs::check_holder_counts(&facts, &mut report);
     listings::check_listings(&facts, &mut report);
+    listings::check_streams(&facts, &mut report);
+    payments::check_positions(&facts, &mut report);
+    advices::check_advices(&facts, &mut report);
     timeliness::check_deadlines(&facts, &mut report);
     Ok(report)
 }

@@ -1,4 +1,6 @@
-//! Checks the order and completeness of listings.
+//! Checks the order and completeness of listings and streams.
+
+use std::ops::Range;
 
 use crate::facts::{Facts, Listing};
 use crate::{Promise, Report};
@@ -23,5 +25,24 @@ pub(crate) fn check_listings(facts: &Facts<'_>, report: &mut Report) {
             );
             report.add_violation(Promise::CompleteListings, description);
         }
+    }
+}
+
+pub(crate) fn check_streams(facts: &Facts<'_>, report: &mut Report) {
+    for &(time, gateway, Range { start, end }) in &facts.stream_ranges {
+        let is_missing = |&position: &u64| {
+            facts.delivery_times_ms.get(&(gateway, position)).is_none_or(|&it| it > time.end_ms)
+        };
+        let mut passed = facts.observations.range(start..end.max(start)).map(|(&it, _)| it);
+        let conflict = match passed.find(is_missing) {
+            Some(position) => format!("before the verdict of position {position}"),
+            None if end < start => "backwards".into(),
+            None => continue,
+        };
+        let description = format!(
+            "the cursor of a stream from {gateway} moves from {start} to {end} at {} ms, {conflict}",
+            time.end_ms
+        );
+        report.add_violation(Promise::CompleteListings, description);
     }
 }

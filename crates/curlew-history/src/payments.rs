@@ -1,8 +1,9 @@
 //! Checks the states of each payment of an honest member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use curlew_api::PaymentState;
+use curlew_rules::Payment;
 
 use crate::facts::{Facts, PaymentHistory};
 use crate::{Promise, Report};
@@ -68,6 +69,44 @@ pub(crate) fn check_unclaimed_transactions(facts: &Facts<'_>, report: &mut Repor
                 positions[0]
             );
             report.add_violation(Promise::AcceptedOnce, description);
+        }
+    }
+}
+
+/// Checks that a position belongs to one payment, whose public terms its listings and certificates state.
+pub(crate) fn check_positions(facts: &Facts<'_>, report: &mut Report) {
+    let mut owners = BTreeMap::new();
+    for (&(member, payment_id), history) in &facts.payments {
+        let position = history.list_positions().next().filter(|_| !facts.is_byzantine(member));
+        if let Some((_, position)) = position
+            && let Some((other_id, _)) = owners.insert(position, (payment_id, history))
+        {
+            let description = format!(
+                "position {position} has the payments {other_id} and {member}/{payment_id}"
+            );
+            report.add_violation(Promise::AcceptedOnce, description);
+        }
+    }
+    let listed = facts.listings.iter().flat_map(|listing| &listing.page.transactions);
+    let certified = facts.certificates.iter().map(|(.., certificate)| certificate.claims());
+    let terms = (listed.map(|it| (it.position, it.currency, it.settlement_date)))
+        .chain(certified.map(|it| (it.position, it.currency, it.settlement_date)));
+    let mut checked = HashSet::new();
+    for (position, currency, date) in terms.filter(|&terms| checked.insert(terms)) {
+        let Some((payment_id, history)) = owners.get(&position) else { continue };
+        let mut payments =
+            history.submissions.iter().filter_map(|(_, it)| it.to_payment(&facts.members).ok());
+        // A payment of release 0.1.0 may be listed without its terms.
+        let has_terms = |payment: Payment| {
+            currency.is_none_or(|it| it == payment.currency)
+                && date.is_none_or(|it| it == payment.settlement_date)
+        };
+        if !history.submissions.is_empty() && !payments.any(has_terms) {
+            let description = format!(
+                "position {position} has the currency {currency:?} and the date {date:?}, unlike \
+                 every submission of its payment {payment_id}"
+            );
+            report.add_violation(Promise::CorrectTerms, description);
         }
     }
 }

@@ -4,7 +4,8 @@ use std::io::{self, BufRead, Write};
 use std::ops::Range;
 
 use curlew_api::{
-    DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus, Transaction, VerdictPage,
+    AdviceReceipt, DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus,
+    ProblemKind, Transaction, VerdictPage,
 };
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::genesis::{Auditor, Genesis};
@@ -87,6 +88,16 @@ pub enum Event {
         /// The transaction.
         transaction: Transaction,
     },
+    /// The positions that the cursor of an unfiltered verdict stream has passed. The stream's lines are
+    /// [`Self::Transaction`] records that end no later.
+    StreamProgress {
+        /// The member whose gateway answered.
+        gateway: String,
+        /// From the previous cursor to the new one.
+        positions: Range<u64>,
+    },
+    /// A request to verify a valid advice with a certificate.
+    AdvicePresentation(AdvicePresentation),
     /// A certificate.
     Certificate {
         /// The member whose gateway answered.
@@ -145,6 +156,20 @@ pub enum Event {
     UnchangedRecords,
     /// An injected fault.
     Fault(Fault),
+}
+
+/// One presentation of an advice to the gateway of its receiver.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdvicePresentation {
+    /// The receiving member.
+    pub gateway: String,
+    /// The position of the advice.
+    pub position: u64,
+    /// The key of the request.
+    pub idempotency_key: String,
+    /// `None` for a request that may have had no response.
+    pub result: Option<Result<AdviceReceipt, ProblemKind>>,
 }
 
 /// The re-audit verdict of one transaction.

@@ -1,9 +1,12 @@
 //! Checks verdicts against each other, the plaintext evaluation and their certificates.
 
+use std::collections::BTreeSet;
+
+use curlew_messages::certificate::Claims;
 use curlew_rules::Outcome;
 
 use crate::facts::{Facts, Observation};
-use crate::{PROMISED_THRESHOLD, Promise, Report};
+use crate::{PROMISED_COMMITTEE_SIZE, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD, Promise, Report};
 
 pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
     report.transaction_count = facts.observations.len();
@@ -59,7 +62,18 @@ pub(crate) fn check_outcomes(facts: &Facts<'_>, report: &mut Report) {
 pub(crate) fn check_certificates(facts: &Facts<'_>, report: &mut Report) {
     report.certificate_count = facts.certificates.len();
     for &(gateway, position, certificate) in &facts.certificates {
+        let Claims { committee, acknowledgement_count, .. } = certificate.claims();
+        // An auditor without an admission record counts as a firm of its own.
+        let find_firm = |name| facts.auditors.iter().find(|it| it.name == name).map(|it| it.firm);
+        let firms = committee.iter().map(|name| find_firm(name.as_str()).ok_or(name));
+        let firm_count = BTreeSet::from_iter(firms).len();
         let reason = match certificate.verify(facts.genesis) {
+            _ if firm_count < PROMISED_COMMITTEE_SIZE => {
+                format!("its committee has {firm_count} firms")
+            }
+            _ if *acknowledgement_count < PROMISED_HOLDER_COUNT => {
+                format!("it has {acknowledgement_count} acknowledgements")
+            }
             Ok(claims) if claims.signers.len() < PROMISED_THRESHOLD => {
                 format!("it has {} signers", claims.signers.len())
             }

@@ -1,10 +1,11 @@
-//! Edits of a clean history, which show that each check of days, re-audits and repairs can fail.
+//! Edits of a clean history, which show that the checks without a planted bug can fail.
 
 use std::sync::LazyLock;
 
-use curlew_api::{DayStatus, PaymentState};
+use curlew_api::{AdviceReceipt, DayStatus, PaymentState, ProblemKind, Transaction, Verdicts};
 use curlew_history::Promise::{self, *};
-use curlew_history::{Event, Fault, Record, check_history};
+use curlew_history::{AdvicePresentation, Event, Fault, Record, check_history};
+use curlew_messages::certificate::Claims;
 use curlew_sim::run_seed;
 
 /// This seed has a day close, a re-audit and a finished repair.
@@ -176,5 +177,135 @@ fn no_restart_excuses_the_loss_of_a_served_verdict() {
         }
         let violations = check_history(&records).unwrap().violations;
         assert_eq!(violations.iter().any(|found| found.promise == NoRegression), is_violation);
+    }
+}
+
+/// Returns the descriptions of the violations of `promise`, once `events` have followed the history in order.
+fn check_with_events(promise: Promise, events: impl IntoIterator<Item = Event>) -> Vec<String> {
+    let mut records = HISTORY.clone();
+    let end_ms = records.iter().map(|record| record.start_ms).max().unwrap();
+    for (event, time_ms) in events.into_iter().zip((end_ms + 10..).step_by(10)) {
+        records.push(Record { start_ms: time_ms, end_ms: time_ms, event });
+    }
+    let violations = check_history(&records).unwrap().violations.into_iter();
+    violations.filter(|it| it.promise == promise).map(|it| it.description).collect()
+}
+
+/// Returns the first listed transaction that has a verdict.
+fn find_transaction() -> Transaction {
+    let mut listed = HISTORY.iter().flat_map(|record| match &record.event {
+        Event::Listing { page, .. } => &page.transactions[..],
+        _ => &[],
+    });
+    listed.find(|it| it.verdicts.to_outcome().is_some()).unwrap().clone()
+}
+
+fn create_receipt() -> AdviceReceipt {
+    let Transaction { position, member, policy_version, verdicts, finality, .. } =
+        find_transaction();
+    let (reaudits, unbound_id) = Default::default();
+    AdviceReceipt { position, member, policy_version, verdicts, finality, reaudits, unbound_id }
+}
+
+fn create_presentation(key: &str, result: Option<Result<AdviceReceipt, ProblemKind>>) -> Event {
+    let (gateway, position) = ("receiver".into(), find_transaction().position);
+    let idempotency_key = key.into();
+    Event::AdvicePresentation(AdvicePresentation { gateway, position, idempotency_key, result })
+}
+
+#[test]
+fn advice_without_exactly_one_accepted_key_is_detected() {
+    let (receipt, replay) = (&Some(Ok(create_receipt())), &Some(Err(ProblemKind::AdviceReplayed)));
+    let mismatch = &Some(Err(ProblemKind::AdviceMismatch));
+    for (results, expected) in [
+        (&[("a", receipt), ("b", replay), ("a", receipt)][..], None),
+        (&[("a", &None), ("b", replay)], None),
+        (&[("a", receipt), ("b", receipt)], Some("receipts for the keys a and b")),
+        (&[("a", receipt), ("a", replay)], Some("whose retry is a replay")),
+        (&[("a", &None), ("b", replay), ("a", replay)], Some("a replay under every key")),
+        (&[("a", mismatch)], Some("gets AdviceMismatch")),
+    ] {
+        let events = results.iter().map(|&(key, result)| create_presentation(key, result.clone()));
+        let violations = check_with_events(AdviceAcceptedOnce, events);
+        assert_eq!(violations.len(), usize::from(expected.is_some()), "{results:?}");
+        assert!(expected.is_none_or(|text| violations[0].contains(text)), "{violations:?}");
+    }
+}
+
+#[test]
+fn receipt_that_contradicts_a_listing_is_detected() {
+    for increment in [0, 1] {
+        let mut receipt = create_receipt();
+        receipt.policy_version += increment;
+        let events = [create_presentation("a", Some(Ok(receipt)))];
+        assert_eq!(check_with_events(NoConflict, events).len() as u64, increment);
+    }
+}
+
+#[test]
+fn cursor_that_passes_an_undelivered_verdict_is_detected() {
+    let (gateway, transaction) = (|| "reader".to_owned(), find_transaction());
+    let (start, end) = (transaction.position, transaction.position + 1);
+    let progress = &Event::StreamProgress { gateway: gateway(), positions: start..end };
+    let reversal = &Event::StreamProgress { gateway: gateway(), positions: end..start };
+    let pending = Transaction { verdicts: Verdicts::UNKNOWN, ..transaction.clone() };
+    let pending = &Event::Transaction { gateway: gateway(), transaction: pending };
+    let verdict = &Event::Transaction { gateway: gateway(), transaction };
+    for (events, expected_count) in [
+        (&[pending, verdict, progress][..], 0),
+        (&[progress], 1),
+        (&[pending, progress, verdict], 1),
+        (&[verdict, progress, reversal], 1),
+    ] {
+        let violations = check_with_events(CompleteListings, events.iter().copied().cloned());
+        assert_eq!(violations.len(), expected_count, "{violations:?}");
+    }
+}
+
+#[test]
+fn two_payments_at_one_position_are_detected() {
+    let copies = HISTORY.iter().filter_map(|record| match record.event.clone() {
+        Event::State { member, payment_id, state } => {
+            Some(Event::State { member, payment_id: payment_id + "-copy", state })
+        }
+        _ => None,
+    });
+    assert!(
+        check_with_events(AcceptedOnce, copies).iter().any(|it| it.contains("has the payments"))
+    );
+}
+
+#[test]
+fn wrong_terms_in_a_listing_are_detected() {
+    let edits: [fn(&mut Transaction); 2] = [
+        |it| it.currency = Some("NOK".parse().unwrap()),
+        |it| it.settlement_date = Some("2001-02-03".parse().unwrap()),
+    ];
+    for edit in edits {
+        assert_detected(CorrectTerms, |record| {
+            if let Event::Listing { page, .. } = &mut record.event {
+                page.transactions.iter_mut().for_each(edit);
+            }
+        });
+    }
+}
+
+#[test]
+fn certificate_with_too_few_firms_or_holders_is_detected() {
+    let edits: [(fn(&mut Claims), _); 2] = [
+        (|it| it.committee[0] = it.committee[1].clone(), "its committee has 6 firms"),
+        (|it| it.acknowledgement_count = 5, "it has 5 acknowledgements"),
+    ];
+    let is_certificate = |event: &&Event| matches!(event, Event::Certificate { .. });
+    for (edit, expected) in edits {
+        let mut event = HISTORY.iter().map(|it| &it.event).find(is_certificate).unwrap().clone();
+        if let Event::Certificate { certificate, .. } = &mut event {
+            let mut document = serde_json::to_value(&*certificate).unwrap();
+            let mut claims = certificate.claims().clone();
+            edit(&mut claims);
+            document["claims"] = serde_json::to_value(claims).unwrap();
+            *certificate = serde_json::from_value(document).unwrap();
+        }
+        assert!(check_with_events(ValidCertificates, [event])[0].ends_with(expected));
     }
 }

@@ -1,5 +1,6 @@
 //! Applies load to gateways through the public API and records every request and response.
 
+mod advices;
 mod load;
 mod readers;
 
@@ -87,6 +88,7 @@ impl Recording {
         let (mut load, mut readers) = (JoinSet::new(), JoinSet::new());
         load.spawn(recorder.clone().apply_load(rate));
         readers.spawn(recorder.clone().sample_payments(seed));
+        readers.spawn(recorder.clone().exchange_advices());
         for client in recorder.list_readers() {
             readers.spawn(recorder.clone().follow_listing(client.clone()));
             readers.spawn(recorder.clone().follow_stream(client.clone()));

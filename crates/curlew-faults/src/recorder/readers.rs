@@ -62,11 +62,13 @@ impl Recorder {
         let gateway = client.get_member();
         let query = VerdictStreamQuery { from: self.first_position, member: None };
         let (mut batches, start_ms) = (client.stream_verdicts(query), self.now_ms());
+        let mut cursor = self.first_position;
         while let Some(batch) = batches.next().await {
             let events = match batch {
                 Ok(events) => events,
                 Err(error) => return self.add_failure(format!("stream of {gateway}: {error}")),
             };
+            let positions = cursor..events.last().map_or(cursor, |event| event.cursor);
             for transaction in events.into_iter().filter_map(|event| event.transaction) {
                 // A pending line may have been written long before it arrives.
                 let start_ms = if transaction.is_pending() { start_ms } else { self.now_ms() };
@@ -74,6 +76,11 @@ impl Recorder {
                     start_ms,
                     Event::Transaction { gateway: gateway.into(), transaction },
                 );
+            }
+            if positions.end != cursor {
+                cursor = positions.end;
+                let event = Event::StreamProgress { gateway: gateway.into(), positions };
+                self.add_record(self.now_ms(), event);
             }
         }
     }
