@@ -70,3 +70,62 @@ A model that wrote none of them followed [the upgrade procedure](../docs/deploym
 | `protocol require` overlooks a stopped replica. `verify --require-final` accepts a voided payment. | Documented. |
 
 A restarted auditor was sometimes unready for 11 to 24 s, probably for the penalty of its missing acknowledgements. Voids during a rolling upgrade, and lying nodes, were not tried.
+
+## The path of a payment
+
+A further model read the code of vote receipts, the witness's buffer and log, orphaned batches, plain answers, collected counters, slow suspensions, the sum
+check and the resumable import, and found no way to a wrong answer. It did not read the new proof, the divided beacon shares or the leader schedule.
+
+It then recorded 15 histories with a Python recorder outside the repository: 298,000 accepted payments and 166,829 requests, on 10 to 12 firms of one auditor, at 100 to
+400 payments a second. Each node had a loop-mounted ext4 image, so a power loss discarded its unsynced writes. The machine's load average was 60 to 420.
+
+| histories | commit | faults |
+| --- | --- | --- |
+| 3 | be8a399d, 197a7c37, 2cb682b3 | kills, pauses, slow firms, partitions, power losses, old and empty disks and a lying auditor at once, with 2 gateway processes; two with a replacement |
+| 4 | ffb8f48d, 197a7c37 with voids, 2cb682b3 | a consensus stall while verdicts were served, a power loss, and a restart into the stall; one with 3 gateway processes, and two with 3 empty ledger disks and 2 empty auditor disks |
+| 2 | ffb8f48d | auditors cut off from each other and then a stall, with 3 gateway processes or with changes of the epoch |
+| 2 | ffb8f48d | refreshes and replacements of up to 43,434 rows, with power losses and a liar in the dealings or the sum check |
+| 3 | ffb8f48d | slow firms; 7 reverts of both advice logs; 28 imports of a gateway, of which 4 were interrupted |
+| 1 | 197a7c37 | voids among replicas, with kills, partitions and lost disks |
+
+No payment or advice was accepted twice, and no acceptance or served verdict was lost, changed or wrong. Totals, re-audits and `check` equalled the plaintext evaluation.
+The checker detected each of 22 corruptions of a clean history; its checks of voids have no such test.
+
+| find | result |
+| --- | --- |
+| A new auditor on a slower disk stayed suspended, and so unready, for 90 s without load. The upgrade waits for `/ready`, whose reason names no cause. | The upgrade steps now name this case. With equal disks, every successor became ready. This run timed out, and is not among the 15. |
+| During a takeover, a wait at the surviving process ended with `pending` after 1.8 of 12 s, for a payment that followed a refusal. | Documented. The response is marked incomplete. `resume_payments` probably causes this and the lead about a racing conflict. |
+| In a stall, another member's gateway listed `pending` up to 6.7 s after the sender had served the verdict. | The security model now says that only the sender's gateways never do so. |
+
+Undecided: rates above 400 a second, write-offs, lying ledger nodes, mixed versions, privacy, and every bound on latency below the 60 s. The records do not
+show the cause of a suspension, so they do not prove that a slow firm was suspended or its leader skipped.
+
+### Pending entries in a replica's listing
+
+Release 0.2.0 promised that a replica's listing never shows `pending`. Release 0.3.0 withdrew that, so the check of it had to go. The promise was a means: it kept `pending` from
+following a verdict that another process had served, at the price of hiding later verdicts for 30 s. The end is unchanged, so nothing is weaker. Four checks replace it:
+
+- No process of a member shows `pending` after any of them has served the verdict.
+- Outside a stall, no complete page of another member does either.
+- A replica's incomplete page has no pending entry of another member.
+- `unknown` appears only in an incomplete page.
+
+A history with 3 processes and 716 pending entries in pages passed them. `NoRegression` is the first of them in `curlew-history`.
+
+### Checks that `curlew-history` lacked
+
+Added, each with an edited history that fails it: one receipt key for each advice, a receipt's verdicts, a stream's cursor, one payment for each position, a payment's currency and date, and a
+certificate's 7 firms and 6 acknowledgements.
+
+| still only in the Python checker | what the repository's checker needs |
+| --- | --- |
+| A conflict is real, only one content is accepted, and a rejected item is not queued. | the content behind each state |
+| The last three checks above. | the header `curlew-incomplete` |
+| A payment's or a check's policy version was in force during its request. | when each version took effect |
+| Filtered pages, the order of a stream's lines, and a constant `time`. | the query, and the order of records |
+| No certificate is missing after its verdict, and every error has a listed type. | failed reads |
+| Altered and compact advices. | their presentations |
+| A member's totals, a statement's discrepancy and revision, and the order of a day's phases. | those responses |
+| At least 4 holders at all times, a wait that lasts its timeout, and a drain within 8 s. | those responses and times |
+
+`curlew-faults` also lacks power losses that discard unsynced writes, and random concurrent faults.
