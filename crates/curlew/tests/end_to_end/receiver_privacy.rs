@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use curlew::cluster::Role;
 use curlew_messages::codec;
 use curlew_messages::message::Message;
-use curlew_messages::segment::SegmentRequest;
+use curlew_messages::segment::{SegmentHeader, SegmentRequest};
+use walkdir::WalkDir;
 
-use crate::harness::disks::prune_blocks;
+use crate::harness::disks::{list_nodes, prune_blocks};
 use crate::harness::{Execution, TestCluster, wait_until};
 
 const PAYMENT_COUNT: u64 = 30;
@@ -63,14 +65,33 @@ fn record_traffic(cluster: &TestCluster, command: &str) -> Traffic {
     traffic
 }
 
+/// Returns the segment and the index of the tree's root in each segment file of the ledger nodes.
+fn list_tree_roots(cluster: &TestCluster) -> BTreeSet<(u64, u64)> {
+    // The offsets of a file's parts follow its prefix, and the first part is the header.
+    const PREFIX_LENGTH: usize = 16;
+    let nodes = list_nodes(cluster, Role::Ledger);
+    let entries = (nodes.iter())
+        .flat_map(|node| WalkDir::new(node.data_directory().join("segments")).min_depth(2))
+        .map(Result::unwrap)
+        .filter(|entry| entry.file_name().to_string_lossy().parse::<u64>().is_ok());
+    BTreeSet::from_iter(entries.map(|entry| {
+        let file = fs::read(entry.path()).unwrap();
+        let offsets = file[PREFIX_LENGTH..].as_chunks().0;
+        let [start, end] = [0, 1].map(|part| u32::from_le_bytes(offsets[part]) as usize);
+        let root = codec::decode::<SegmentHeader>(&file[start..end]).unwrap().tree_root;
+        (root.segment, u64::from(root.index))
+    }))
+}
+
 /// Returns the traffic of `command`, after checking that it is the same for each of `positions` as `{}`.
 fn compare_traffic(cluster: &TestCluster, command: &str, positions: [u64; 3]) -> Traffic {
-    // A new segment replaces the root of the tree, which is the blob with the highest segment.
+    // A new segment replaces the root of the tree, also between two reads of one run.
     let [first, others @ ..] = wait_until("three runs read the same tree", || {
         let runs =
             positions.map(|it| record_traffic(cluster, &command.replace("{}", &it.to_string())));
-        let roots = runs.each_ref().map(|run| run.blobs.last().map(|&(segment, _)| segment));
-        roots.iter().all(|&root| root == roots[0]).then_some(runs)
+        let all_roots = list_tree_roots(cluster);
+        let roots = runs.each_ref().map(|run| &run.blobs & &all_roots);
+        roots.iter().all(|it| *it == roots[0]).then_some(runs)
     });
     others.iter().for_each(|other| assert_eq!(*other, first, "{command}"));
     first
