@@ -46,8 +46,7 @@
 
 - **The cost of voids at 20,000 payments/s is not measured.** The target is 5% of the p99 and the CPU with 2% voided. Compare `benchmarks/measure.sh` with and without
   `CLUSTER_OPTIONS=--voidable BENCH_OPTIONS='--void-fraction 0.02'`.
-- Seed 1019 of `--voids` violated `CoveredOrStale` when voids were added: a gateway whose batches came from a segment omitted the `stale` row of a group without any verdict. No row read `pass`.
-  The likely cause, which is not confirmed, is that fragmented chunks exhaust `MAX_PAGE_CHUNK_COUNT` in `add_overdue_accounts`.
+- Seed 1019 of `--voids` violates `CoveredOrStale`. That is K10, which also occurs without voids: see [its note](bugs/0.4.0/missing-stale-row.md).
 - A batch is unsettled for segments until its window ends, so a mix of voidable and other members fragments the chunks of a segment. The cost is not measured.
 - The test of a receiver's traffic compares the kinds of frames, not their times, and verifies no advice.
 - Apart from the planted bug `EarlyVoid`, no defence was removed to see its test fail.

@@ -436,3 +436,33 @@ fn final_check_takes_the_certificates_of_a_replica_that_started_from_a_segment_f
     simulation.prefer_replica(Some(replica));
     assert_clean(simulation);
 }
+
+/// Returns the hidden payment, if any, at a gateway that starts from a segment while no checkpoint runs.
+/// The first payment of [`MEMBER`] follows `chunk_count` payments of another member, each in its own chunk.
+fn find_hidden_payment_after_import(chunk_count: usize) -> Option<String> {
+    let mut config = Config { block_retention_ms: Some(1000), ..Config::new(0, 7) };
+    config.schedule.checkpoint_interval_ms = 3_600_000;
+    let mut simulation = start_simulation(config);
+    for _ in 0..chunk_count {
+        complete_payment(&mut simulation, OTHER_MEMBER);
+        simulation.run_for(2500);
+    }
+    complete_payment(&mut simulation, MEMBER);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    simulation.run_for(65_000);
+    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
+    simulation.find_hidden_payment()
+}
+
+#[test]
+fn group_without_a_verdict_is_stale_after_8_archived_chunks() {
+    assert_eq!(find_hidden_payment_after_import(8), None);
+}
+
+#[test]
+#[should_panic(expected = "MemberId(0) reports None for position 17")]
+fn known_issue_group_without_a_verdict_is_stale_after_16_archived_chunks() {
+    assert_eq!(find_hidden_payment_after_import(16), None);
+}
