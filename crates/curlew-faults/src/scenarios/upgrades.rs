@@ -149,8 +149,11 @@ pub async fn run_divergence(testbed: &mut Testbed, behaviour: &str) -> anyhow::R
     let ledger_nodes = testbed.list_nodes(Role::Ledger);
     let (diverging, others) = ledger_nodes.split_at(testbed.fault_tolerance + 1);
     run_protocol_command(testbed, &format!("prepare {NEXT_VERSION}")).await?;
+    // A restart replays stored blocks, in which the refresh of an earlier scenario must not trigger the defect.
+    let prepared_height = read_greatest_height(&ledger_nodes).await?;
+    let behaviour = format!("{behaviour} {prepared_height}");
     for node in diverging {
-        std::fs::write(node.data_directory().join("behaviour"), behaviour)?;
+        std::fs::write(node.data_directory().join("behaviour"), &behaviour)?;
         install_release(testbed, std::slice::from_ref(node), Release::Next).await?;
     }
     testbed.begin_outage("  halted");

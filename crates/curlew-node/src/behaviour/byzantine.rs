@@ -35,10 +35,11 @@ enum Fault {
     JobRunner(Arc<(FaultyJobRunner, Once)>),
     Member(Arc<FaultyMember>),
     Ledger(Misbehavior),
-    /// A defect of a release, which the approval of a refresh triggers: it ignores that block's entries.
-    DivergentResult,
+    /// A defect of a release, which the approval of a refresh in a block above the given height
+    /// triggers: it ignores that block's entries. The name is `divergent-result HEIGHT`.
+    DivergentResult(u64),
     /// Like [`Self::DivergentResult`], but it only records a proposer that does not exist.
-    DivergentState,
+    DivergentState(u64),
 }
 
 impl Fault {
@@ -49,9 +50,9 @@ impl Fault {
         warn!(behaviour = name, "this node deviates from the protocol");
         let Identity { network, node, keystore } = identity.clone();
         if let NodeId::Ledger(_) = node {
-            return Ok(match name {
-                "divergent-result" => Self::DivergentResult,
-                "divergent-state" => Self::DivergentState,
+            return Ok(match name.split_once(' ') {
+                Some(("divergent-result", height)) => Self::DivergentResult(height.parse()?),
+                Some(("divergent-state", height)) => Self::DivergentState(height.parse()?),
                 _ => Self::Ledger(serde_json::from_value(name.replace('-', "_").into())?),
             });
         }
@@ -157,11 +158,13 @@ impl Hooks {
             matches!(codec::decode(bytes), Ok(Entry { body: EntryBody::ApprovalRequest(it), .. })
                 if it.proposal == Proposal::Motion(Motion::Refresh))
         };
+        let is_triggered =
+            |height| block.height > height && block.entries.iter().any(approves_refresh);
         match *self.fault.borrow() {
-            Fault::DivergentResult if block.entries.iter().any(approves_refresh) => {
+            Fault::DivergentResult(height) if is_triggered(height) => {
                 BlockInput { entries: &[], ..block }
             }
-            Fault::DivergentState if block.entries.iter().any(approves_refresh) => {
+            Fault::DivergentState(height) if is_triggered(height) => {
                 BlockInput { proposer: block.proposer + 1000, ..block }
             }
             _ => block,
@@ -173,7 +176,7 @@ impl Hooks {
             config.misbehavior = Some(misbehavior);
         }
         // A snapshot is then due between the divergence and the next state digest.
-        if let Fault::DivergentState = *self.fault.borrow() {
+        if let Fault::DivergentState(_) = *self.fault.borrow() {
             config.snapshot_interval_blocks = 1;
         }
     }
