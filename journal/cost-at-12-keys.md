@@ -21,3 +21,19 @@ payment was refused. CPU includes the load generator. A latency is p50 / p99 in 
 
 Both builds are near this machine's capacity at 20,000/s, so the lower latency mostly shows headroom, and the path is no shorter. The CPU figures understate the gain for
 each payment, since the baseline's longer blocks spread the fixed work over more payments.
+
+## With vote receipts and cheaper blocks
+
+The same comparison for df79f6f9, on another machine of that kind, with `580:6:0` after the idle load. No verdict was wrong or missing, and no payment was refused.
+
+| commit | idle cores | 580/s, cores | 20,000/s | CPU, µs | KB | 20,000/s at 30 ms | 400/s at 30 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 05534e60 | 1.75 | 9.1 | 794 / 1,845 (6) | 1,452 | 54.7 | 1,077 / 1,902 (2) | 297 / 328 (0) |
+| df79f6f9 | 0.68 | 6.5 | 95 / 151 (2) | 974 | 34.5 | 286 / 366 (9) | 206 / 237 (0) |
+| 05534e60 | 1.72 | 8.5 | 588 / 1,426 (4) | 1,460 | 55.0 | 801 / 1,431 (1) | 297 / 332 (0) |
+| df79f6f9 | 0.74 | 6.7 | 108 / 195 (18) | 1,028 | 34.8 | 441 / 897 (57) | 214 / 257 (7) |
+| 05534e60 | 1.79 | 9.6 | 620 / 1,444 (22) | 1,453 | 53.9 | 891 / 1,633 (1) | 297 / 328 (0) |
+| df79f6f9 | 0.67 | 6.3 | 93 / 142 (0) | 942 | 34.5 | 275 / 344 (1) | 206 / 235 (0) |
+
+The baseline saturates this machine at 20,000/s and the new build does not, so much of the gain in latency there is headroom. The column for 400/s shows the shorter path alone.
+Bytes fell by more than the proof shrank, probably because substitutes get few shares without saturation.
