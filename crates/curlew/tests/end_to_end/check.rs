@@ -59,12 +59,15 @@ fn gateway_sends_only_the_frames_of_an_idle_one_during_checks() {
     let idle_log = wait_until("the gateway has sent its periodic frames", || {
         Some(read_log()).filter(|log| log.matches("gateway_frames").count() > 100)
     });
-    for _ in 0..5 {
-        cluster.run_offline(&format!("check p.csv {CONFIG}")).expect_success();
-    }
-    let check_log = read_log().split_off(idle_log.len());
-    let (idle_kinds, check_kinds) = (list_kinds(&idle_log), list_kinds(&check_log));
-    assert!(!check_kinds.is_empty() && check_kinds.is_subset(&idle_kinds), "{check_kinds:?}");
+    // Five checks can end between two periodic frames.
+    let check_kinds = wait_until("the trace has a frame from the time of the checks", || {
+        for _ in 0..5 {
+            cluster.run_offline(&format!("check p.csv {CONFIG}")).expect_success();
+        }
+        Some(list_kinds(&read_log()[idle_log.len()..])).filter(|kinds| !kinds.is_empty())
+    });
+    let idle_kinds = list_kinds(&idle_log);
+    assert!(check_kinds.is_subset(&idle_kinds), "{check_kinds:?}");
 
     cluster.run_offline(&format!("submit p.csv --wait {CONFIG}")).expect_success();
     assert!(!list_kinds(&read_log()).is_subset(&idle_kinds), "the trace shows a submission");
