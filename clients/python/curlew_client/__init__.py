@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import http.client
 import json
+import random
 import ssl
 import time
 import tomllib
@@ -36,6 +37,14 @@ class ApiError(Exception):
         )
         self.status = status
         self.problem = problem
+
+
+class _TransientError(ConnectionError):
+    """A status after which the request is repeated, no sooner than after `retry_after_s`."""
+
+    def __init__(self, error: ApiError, retry_after_s: float) -> None:
+        super().__init__(str(error))
+        self.retry_after_s = retry_after_s
 
 
 class Client:
@@ -278,11 +287,11 @@ class Client:
             return response
         is_problem = response.getheader("Content-Type") == "application/problem+json"
         error = ApiError(response.status, json.load(response) if is_problem else None)
-        raise (
-            ConnectionError(str(error))
-            if response.status in _TRANSIENT_STATUSES
-            else error
-        )
+        if response.status not in _TRANSIENT_STATUSES:
+            raise error
+        # After any other status, the next process may have a result at once.
+        must_wait = response.status == 429 or len(self._urls) == 1
+        raise _TransientError(error, _parse_retry_after(response) if must_wait else 0)
 
 
 class _Retries:
@@ -297,12 +306,23 @@ class _Retries:
         self._delay_s = _MIN_RETRY_DELAY_S
 
     def wait_after(self, error: Exception) -> None:
-        if time.monotonic() + self._delay_s >= self.deadline:
+        retry_after_s = error.retry_after_s if isinstance(error, _TransientError) else 0
+        # The jitter separates the requests that failed together.
+        delay_s = retry_after_s * random.uniform(1, 2) or self._delay_s
+        if time.monotonic() + delay_s >= self.deadline:
             raise TimeoutError(
                 f"no result within {self._timeout_s} s: {error}"
             ) from error
-        time.sleep(self._delay_s)
+        time.sleep(delay_s)
         self._delay_s = min(2 * self._delay_s, _MAX_RETRY_DELAY_S)
+
+
+def _parse_retry_after(response: http.client.HTTPResponse) -> float:
+    """Return the seconds that `response` asks the client to wait, or 0."""
+    for name, unit_s in [("Curlew-Retry-After-Ms", 0.001), ("Retry-After", 1.0)]:
+        if (value := (response.getheader(name) or "").strip()).isdecimal():
+            return float(value) * unit_s
+    return 0
 
 
 def _format_target(path: str, query: dict[str, Any]) -> str:

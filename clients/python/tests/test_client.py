@@ -25,12 +25,15 @@ PASSED = {"payment_id": "a", "status": "accepted", "verdicts": {"sanctions": "pa
 
 
 class Response(io.BytesIO):
-    def __init__(self, body: object, status: int = 200) -> None:
+    def __init__(
+        self, body: object, status: int = 200, headers: dict[str, str] | None = None
+    ) -> None:
         super().__init__(body if isinstance(body, bytes) else json.dumps(body).encode())
         self.status = status
+        self.headers = {"Content-Type": "application/problem+json", **(headers or {})}
 
-    def getheader(self, _name: str) -> str:
-        return "application/problem+json"
+    def getheader(self, name: str) -> str | None:
+        return self.headers.get(name)
 
 
 def create_void_response(finality: str) -> Response:
@@ -65,6 +68,28 @@ class ClientTest(unittest.TestCase):
         hosts = [call.args[0] for call in self.connect.call_args_list]
         self.assertEqual(hosts, ["first.invalid", "second.invalid"] * 2)
         self.assertEqual(json.loads(self.list_requests()[-1][2]), PAYMENTS[1:])
+
+    def test_overload_is_repeated_after_the_delay_of_its_headers(self) -> None:
+        for status, headers, minimum_s in [
+            (429, {"Curlew-Retry-After-Ms": "300", "Retry-After": "1"}, 0.3),
+            (429, {"Retry-After": "1"}, 1),
+            (429, {"Retry-After": "Fri, 08 Jan 2027 12:00:00 GMT"}, 0.02),
+            (503, {"Retry-After": "1"}, 0.02),
+        ]:
+            client = self.start_client(
+                Response({"detail": "busy"}, status, headers), Response([PASSED])
+            )
+            with mock.patch("time.sleep") as sleep:
+                self.assertEqual(client.submit_payments(PAYMENTS[:1]), [PASSED])
+            [delay_s] = sleep.call_args.args
+            self.assertTrue(minimum_s <= delay_s <= 2 * minimum_s, (headers, delay_s))
+
+    def test_retry_delay_beyond_the_timeout_ends_the_call_at_once(self) -> None:
+        client = self.start_client(
+            Response({"detail": "busy"}, 429, {"Retry-After": "3600"})
+        )
+        with self.assertRaisesRegex(TimeoutError, "429: busy"):
+            client.get_next_position()
 
     def test_permanent_error_is_not_repeated(self) -> None:
         client = self.start_client(Response({"detail": "unknown token"}, 401))
