@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::BatchRecord;
 use crate::SessionId;
+use crate::staleness::BacklogCache;
 use crate::summary::Summary;
 
 /// A key space of the index. Segments name a table by the index of its variant.
@@ -227,12 +228,12 @@ impl PaymentRow {
 
 /// Typed access to the store. Any thread can read while the gateway writes.
 #[derive(Clone)]
-pub struct Index(pub(crate) Arc<dyn KeyValueStore>);
+pub struct Index(pub(crate) Arc<dyn KeyValueStore>, pub(crate) Arc<BacklogCache>);
 
 impl Index {
     /// Wraps `store`.
     pub fn new(store: Arc<dyn KeyValueStore>) -> Self {
-        Self(store)
+        Self(store, Arc::default())
     }
 
     /// Returns the latest ordered attempt of the payment with `id_tag`.

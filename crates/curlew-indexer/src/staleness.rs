@@ -7,14 +7,35 @@ use std::ops::Range;
 use curlew_api::{DayStatus, PaymentState, StaleDay};
 use curlew_messages::maintenance::day::{Calendar, Phase};
 use curlew_rules::{Account, Finality, Outcome, SettlementDate};
+use parking_lot::Mutex;
 
 use crate::index::{BatchRecord, Index};
 use crate::listing::{ArchivedTerms, merge_ranges};
 use crate::policy_versions::find_adoption;
 use crate::{IndexedVerdict, PaymentAges};
 
-/// The most overdue batches that are read for one date. With more, all its passes are stale.
+/// The most overdue batches of one date that every check reads. With more, all its passes are stale.
 const MAX_SCANNED_BATCH_COUNT: usize = 20_000;
+
+/// For each date, the senders of the overdue payments beyond the limits of a check, so that a long
+/// backlog is read once.
+#[derive(Default)]
+pub(crate) struct BacklogCache(Mutex<BTreeMap<SettlementDate, Backlog>>);
+
+#[derive(Default)]
+struct Backlog {
+    /// The positions that have been read.
+    positions: Range<u64>,
+    accounts: BTreeSet<Account>,
+}
+
+/// Where a scan of overdue batches ended.
+struct ScanEnd {
+    next_position: u64,
+    is_at_limit: bool,
+    /// Whether the date and currency of some payment were not available.
+    lacks_terms: bool,
+}
 
 type Verdicts = BTreeMap<Account, IndexedVerdict>;
 
@@ -136,15 +157,47 @@ impl<'a> Checker<'a> {
         Ok(range.start.max(covered_end)..range.end)
     }
 
-    /// Adds the senders of the overdue payments of `date` among `positions`, and returns whether these are all.
+    /// Adds the senders of the overdue payments of `date` among `positions`, and returns whether
+    /// the result is exact. Beyond the limits of one scan, it can include senders whose payments were
+    /// refused, voided or covered after they were read.
     fn add_overdue_accounts(
         &self,
         date: SettlementDate,
         positions: Range<u64>,
         accounts: &mut BTreeSet<Account>,
     ) -> io::Result<bool> {
+        let mut end = self.scan_overdue_batches(date, positions.clone(), accounts)?;
+        let mut backlogs = self.index.1.0.lock();
+        backlogs.retain(|other, _| self.dates.contains(other));
+        if !end.is_at_limit {
+            backlogs.remove(&date);
+            return Ok(!end.lacks_terms);
+        }
+        let backlog = backlogs.entry(date).or_default();
+        if !backlog.positions.contains(&end.next_position) {
+            let positions = end.next_position..end.next_position;
+            *backlog = Backlog { positions, accounts: BTreeSet::new() };
+        }
+        while end.is_at_limit {
+            let unread = backlog.positions.end..positions.end;
+            end = self.scan_overdue_batches(date, unread, &mut backlog.accounts)?;
+            backlog.positions.end = end.next_position;
+        }
+        accounts.extend(&backlog.accounts);
+        Ok(false)
+    }
+
+    /// Like [`Self::add_overdue_accounts`], but stops at the limits of batches and archived chunks.
+    fn scan_overdue_batches(
+        &self,
+        date: SettlementDate,
+        positions: Range<u64>,
+        accounts: &mut BTreeSet<Account>,
+    ) -> io::Result<ScanEnd> {
+        let mut end =
+            ScanEnd { next_position: positions.start, is_at_limit: false, lacks_terms: false };
         if positions.is_empty() {
-            return Ok(true);
+            return Ok(end);
         }
         let mut archived = ArchivedTerms::default();
         for (batch_count, batch) in self.index.scan_batches(positions.start).enumerate() {
@@ -153,25 +206,27 @@ impl<'a> Checker<'a> {
                 break;
             }
             if batch_count == MAX_SCANNED_BATCH_COUNT || archived.is_exhausted() {
-                return Ok(false);
+                return Ok(ScanEnd { is_at_limit: true, ..end });
             }
             let values = batch.terms.values();
             let is_new = |&(other, currency): &_| {
                 other == date && !accounts.contains(&(batch.member, currency))
             };
-            if !values.is_empty() && !values.iter().any(is_new) {
-                continue;
+            if values.is_empty() || values.iter().any(is_new) {
+                for position in batch.positions().filter(|&it| may_count(&batch, it)) {
+                    let terms = match batch.terms.get((position - batch.first_position) as usize) {
+                        None => archived.read_terms(self.index, position)?,
+                        terms => terms,
+                    };
+                    let Some((other, currency)) = terms else {
+                        return Ok(ScanEnd { lacks_terms: true, ..end });
+                    };
+                    accounts.extend((other == date).then_some((batch.member, currency)));
+                }
             }
-            for position in batch.positions().filter(|&it| may_count(&batch, it)) {
-                let terms = match batch.terms.get((position - batch.first_position) as usize) {
-                    None => archived.read_terms(self.index, position)?,
-                    terms => terms,
-                };
-                let Some((other, currency)) = terms else { return Ok(false) };
-                accounts.extend((other == date).then_some((batch.member, currency)));
-            }
+            end.next_position = batch.positions().end;
         }
-        Ok(true)
+        Ok(end)
     }
 }
 

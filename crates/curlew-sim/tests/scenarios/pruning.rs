@@ -462,7 +462,11 @@ fn group_without_a_verdict_is_stale_after_8_archived_chunks() {
 }
 
 #[test]
-#[should_panic(expected = "MemberId(0) reports None for position 17")]
-fn known_issue_group_without_a_verdict_is_stale_after_16_archived_chunks() {
+fn group_without_a_verdict_is_stale_after_16_archived_chunks() {
     assert_eq!(find_hidden_payment_after_import(16), None);
+}
+
+#[test]
+fn group_without_a_verdict_is_stale_after_40_archived_chunks() {
+    assert_eq!(find_hidden_payment_after_import(40), None);
 }
