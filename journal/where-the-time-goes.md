@@ -120,3 +120,8 @@ and the backlog was on the gateways' machine that lost 61%. By `perf`, gateways 
 | 240 to about 400 ms under load | A block's shares leave in one burst, and each step waits for the last of them. | From 400/s to 20,000/s, `audit` grows by 113 ms and `ordering` by 32. |
 | the p99 | Paused hosts. At most 2 firms can be left out, and a member's own slow machine cannot. | The last columns above |
 | CPU | The cost of a wake-up and the work for each block. Saved CPU becomes more blocks. | [Links](link-cost.md), [ledger nodes](ledger-cost.md) |
+
+## Does TCP make the tail?
+
+`audit_delivery` has a p99 of over 300 ms on the median machine, which could be TCP's least retransmission timeout of 200 ms, or its slow start after an idle period.
+One machine emulates distance above TCP, so it cannot show either. The same 21 machines compare the kernel's defaults with other settings.
