@@ -26,6 +26,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Each item of an array has its own result](array-item-results.md)
 - [One size class for each member](size-class-per-member.md)
 - [Checks, voids and exposure](voids.md)
+- [Returns, and ISO 20022 in the API](returns.md)
 
 ## Latency and cost
 

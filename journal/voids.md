@@ -10,7 +10,7 @@
 | `void_if_failed`, `voidable`, `void`, `finality` | built: API, client, commands, `bench --void-fraction`, `curlew-sim --voids` |
 | `exposure` | built: `GET /v1/days/{date}/headroom`, client, command; see [docs/totals.md](../docs/totals.md#exposure-during-the-day) |
 | the Python client | built: `clients/python`; see [docs/python-client.md](../docs/python-client.md) |
-| returns, ISO 20022 bodies in the API | not started: see [Next](#next) |
+| returns, ISO 20022 bodies in the API | built: see [returns.md](returns.md) |
 
 ## Where the code is
 
@@ -51,13 +51,3 @@
 - The test of a receiver's traffic compares the kinds of frames, not their times, and verifies no advice.
 - Apart from the planted bug `EarlyVoid`, no defence was removed to see its test fail.
 - Nobody but the author has followed the gated flow of the member guide.
-
-## Next
-
-**Returns.** A return is an ordinary payment in the other direction, linked to the original only in its identity hash and its advice. The check of the original must read local data only,
-since a fetch of its segment names the receiver. Decide what stops a second return of one payment.
-
-**ISO 20022 bodies.** `curlew_formats::read_payments` reads them, but `submit` does more than read: it maps agents with the member codes, which a gateway's configuration lacks, and looks up
-each payment's `former_records`. Without that, the API would accept a second time a message that an earlier release submitted under another id.
-
-A new endpoint or command needs rows in `crates/curlew/tests/stale_reads/table.rs` and `crates/curlew-http/tests/api/openapi.rs`.

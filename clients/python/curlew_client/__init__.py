@@ -103,6 +103,68 @@ class Client:
             pass
         return results
 
+    def submit_messages(
+        self,
+        messages: bytes,
+        *,
+        timeout_s: float | None = None,
+        as_of: int | None = None,
+        allow_larger_size_class: bool = False,
+    ) -> list[schemas.PaymentResult]:
+        """Like `submit_payments`, for the bytes of a file of ISO 20022 messages.
+
+        Only the gateway derives their ids, so a timeout before its first response raises
+        `TimeoutError`. Submit them again then.
+        """
+        timeout_s = self.timeout_s if timeout_s is None else timeout_s
+        query = {
+            "wait": "verdict",
+            # A response within the timeout has the ids that a void needs.
+            "timeout_ms": min(_WAIT_MS, int(timeout_s * 1000 / 2)),
+            "as_of": as_of,
+            "allow_larger_size_class": str(allow_larger_size_class).lower(),
+        }
+        target = _format_target("/v1/payments", query)
+        results: list[schemas.PaymentResult] = []
+
+        def merge_replies(replies: list[schemas.PaymentResult]) -> bool:
+            # A process that is behind can have an earlier state.
+            results[:] = [
+                known if _is_decided(known) else reply
+                for known, reply in zip(results or replies, replies, strict=True)
+            ]
+            return all(map(_is_decided, results))
+
+        try:
+            retries = _Retries(timeout_s)
+            self._repeat_request(
+                target, messages, merge_replies, retries, _WRITE_SILENCE_S
+            )
+        except TimeoutError:
+            if not results:
+                raise
+        return results
+
+    def check_messages(
+        self, messages: bytes, *, allow_larger_size_class: bool = False
+    ) -> list[schemas.PaymentCheckOutcome]:
+        """Like `check_payments`, for the bytes of a file of ISO 20022 messages."""
+        query = {"allow_larger_size_class": str(allow_larger_size_class).lower()}
+        return self._send_messages(
+            _format_target("/v1/payments/check", query), messages
+        )
+
+    def create_message_advices(
+        self, messages: bytes, *, compact: bool = False
+    ) -> list[schemas.AdviceOutcome]:
+        """Like `create_advices`, for the bytes of a file of ISO 20022 messages.
+
+        A request creates a few hundred certificates at most, so more need `compact`.
+        """
+        return self._send_messages(
+            f"/v1/advice?compact={str(compact).lower()}", messages
+        )
+
     def void_payments(self, payment_ids: Sequence[str]) -> list[schemas.VoidOutcome]:
         """Void each id. Its `finality` is `voided`, or `final` if the void came too late."""
 
@@ -200,9 +262,24 @@ class Client:
     ) -> Any:
         """Return the JSON response to a GET of `target`, or to a POST of `body`, which must be idempotent."""
         retries = _Retries(self.timeout_s)
+        return self._repeat_request(target, body, is_usable, retries, _READ_SILENCE_S)
+
+    def _send_messages(self, target: str, messages: bytes) -> list[Any]:
+        return list(
+            self.send_request(target, messages, lambda it: all(map(_has_outcome, it)))
+        )
+
+    def _repeat_request(
+        self,
+        target: str,
+        body: object,
+        is_usable: Callable[[Any], bool],
+        retries: _Retries,
+        silence_s: float,
+    ) -> Any:
         while True:
             with self._fail_over(retries):
-                document = self._exchange(target, body, retries, _READ_SILENCE_S)
+                document = self._exchange(target, body, retries, silence_s)
                 if is_usable(document):
                     return document
                 raise ConnectionError("the response is incomplete")
@@ -280,6 +357,9 @@ class Client:
         }
         if body is None:
             connection.request("GET", target, headers=headers)
+        elif isinstance(body, bytes):
+            headers["Content-Type"] = "application/xml"
+            connection.request("POST", target, body, headers)
         else:
             connection.request("POST", target, json.dumps(body), headers)
         response = connection.getresponse()

@@ -31,6 +31,7 @@ class PaymentRecord(TypedDict):
     debtor_name: NotRequired[str | None]
     member: str
     message_references: NotRequired[str]
+    original_payment_id: NotRequired[str | None]
     other_identifiers: NotRequired[list[str]]
     other_names: NotRequired[list[str]]
     payment_id: str

@@ -91,6 +91,26 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(TimeoutError, "429: busy"):
             client.get_next_position()
 
+    def test_messages_are_sent_unchanged_until_each_payment_is_decided(self) -> None:
+        messages = "<Document/>".encode("utf-16")
+        client = self.start_client(
+            Response([PASSED, PENDING]),
+            Response([{**PENDING, "payment_id": "a"}, {**PASSED, "payment_id": "b"}]),
+        )
+        self.assertEqual(
+            client.submit_messages(messages), [PASSED, {**PASSED, "payment_id": "b"}]
+        )
+        for _, _, body, headers in self.list_requests():
+            self.assertEqual(
+                (body, headers["Content-Type"]), (messages, "application/xml")
+            )
+
+    def test_timeout_of_messages_gives_their_ids_or_an_error(self) -> None:
+        client = self.start_client(Response([PENDING]), TimeoutError())
+        self.assertEqual(client.submit_messages(b"<a/>", timeout_s=0), [PENDING])
+        with self.assertRaises(TimeoutError):
+            client.submit_messages(b"<a/>", timeout_s=0)
+
     def test_permanent_error_is_not_repeated(self) -> None:
         client = self.start_client(Response({"detail": "unknown token"}, 401))
         with self.assertRaisesRegex(ApiError, "401: unknown token"):

@@ -1,9 +1,19 @@
 //! The evaluation of a payment before its submission.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Verdict;
+
+/// The parameters of a check.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CheckQuery {
+    /// Sets this field on every payment of the request, which an ISO 20022 message cannot.
+    #[serde(default)]
+    pub allow_larger_size_class: bool,
+}
 
 /// The verdicts that a payment gets if it is audited under `policy_version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

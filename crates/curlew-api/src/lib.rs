@@ -24,7 +24,7 @@ pub use advice::{
     ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
     COMPACT_ADVICE_VERSION,
 };
-pub use check::PaymentCheck;
+pub use check::{CheckQuery, PaymentCheck};
 pub use curlew_rules::{DayStatus, Finality, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
@@ -79,6 +79,12 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The media type of JSON documents.
 pub const JSON: &str = "application/json";
+
+/// The media type of ISO 20022 messages.
+pub const XML: &str = "application/xml";
+
+/// The most bytes in one transaction or header of an ISO 20022 message in a request.
+pub const MAX_TRANSACTION_BYTES: usize = 256 << 10;
 
 /// The media type of streams: one JSON document a line.
 pub const NDJSON: &str = "application/x-ndjson";

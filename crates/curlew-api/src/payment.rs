@@ -364,6 +364,9 @@ pub struct SubmitQuery {
     /// The `next_position` of the gateway's status, read just before the request's first transmission.
     /// Payments that were refused before that time get a new attempt. Without it they stay refused.
     pub as_of: Option<u64>,
+    /// Sets this field on every payment of the request, which an ISO 20022 message cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_larger_size_class: bool,
 }
 
 /// The parameters of a payment lookup.

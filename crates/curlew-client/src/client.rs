@@ -16,7 +16,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::failover::Routing;
-use crate::transport::{Transport, encode_json, format_target, parse_integer_header, read_body};
+use crate::transport::{
+    RequestBody, Transport, encode_json, format_target, parse_integer_header, read_body,
+};
 use crate::{ClientConfig, ClientError};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -188,7 +190,8 @@ impl Client {
         validity: Duration,
     ) -> Result<ViewerToken, ClientError> {
         let query = ViewerTokenQuery { valid_seconds: validity.as_secs() };
-        self.fetch_json(&format_target("/v1/viewer-tokens", &query), Some(Bytes::new())).await
+        let body = RequestBody { media_type: curlew_api::JSON, bytes: Bytes::new() };
+        self.fetch_json(&format_target("/v1/viewer-tokens", &query), Some(body)).await
     }
 
     /// Succeeds if the gateway process responds.
@@ -210,7 +213,7 @@ impl Client {
     pub(crate) async fn fetch_json<T: DeserializeOwned>(
         &self,
         target: &str,
-        body: Option<Bytes>,
+        body: Option<RequestBody>,
     ) -> Result<T, ClientError> {
         decode_json(&self.fetch_bytes(target, body).await?)
     }
@@ -232,7 +235,11 @@ impl Client {
         Ok(outcomes.into_iter().map(ItemOutcome::into_result).collect())
     }
 
-    async fn fetch_bytes(&self, target: &str, body: Option<Bytes>) -> Result<Bytes, ClientError> {
+    async fn fetch_bytes(
+        &self,
+        target: &str,
+        body: Option<RequestBody>,
+    ) -> Result<Bytes, ClientError> {
         apply_timeout(async {
             read_body(self.transport.send_request(Routing::Sticky, target, "*/*", body).await?)
                 .await
@@ -241,7 +248,7 @@ impl Client {
     }
 }
 
-fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(ClientError::from_response)
 }
 

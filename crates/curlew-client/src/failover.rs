@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use curlew_api::{INCOMPLETE_HEADER, ProblemKind};
 use http::{Response, StatusCode};
 use hyper::body::Incoming;
 
 use crate::ClientError;
-use crate::transport::Transport;
+use crate::transport::{RequestBody, Transport};
 
 /// How often a failed gateway is probed while the client is in use.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -88,7 +87,7 @@ fn is_verdict_pending(error: &ClientError) -> bool {
 }
 
 impl Transport {
-    /// Sends a POST request with the JSON `body`, or a GET request if there is none. After a failed
+    /// Sends a POST request with `body`, or a GET request if there is none. After a failed
     /// connection or a 503, it sends the request to the next gateway at once. It returns an incomplete
     /// response to a read, or a pending verdict, only if no gateway has more.
     pub async fn send_request(
@@ -96,7 +95,7 @@ impl Transport {
         routing: Routing,
         target: &str,
         accept: &'static str,
-        body: Option<Bytes>,
+        body: Option<RequestBody>,
     ) -> Result<Response<Incoming>, ClientError> {
         self.probe_failed_endpoints();
         let (mut last_error, mut incomplete) = (None, None);

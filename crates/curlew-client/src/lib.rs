@@ -25,6 +25,7 @@ mod failover;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lines;
+mod messages;
 mod reaudits;
 mod resolver;
 mod retry;

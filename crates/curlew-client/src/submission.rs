@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::failover::Routing;
 use crate::lines::LineReader;
 use crate::retry::Backoff;
-use crate::transport::{Transport, encode_json, format_target};
+use crate::transport::{Transport, encode_json, format_target, parse_integer_header};
 use crate::{Client, ClientError};
 
 impl Client {
@@ -190,8 +190,7 @@ impl Submission {
         let indices: Vec<_> = (0..self.payments.len()).filter(|&i| !self.is_finished(i)).collect();
         let mut response = self.send_payments(&indices).await?;
         // No refusal of these payments has been reported, so a new attempt contradicts no result.
-        let header = response.headers().get(NEXT_POSITION_HEADER);
-        let next_position = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        let next_position = parse_integer_header(&response, NEXT_POSITION_HEADER);
         if next_position > self.as_of {
             drop(response);
             self.as_of = next_position;
@@ -206,7 +205,8 @@ impl Submission {
     ) -> Result<Response<Incoming>, ClientError> {
         let payments: Vec<_> = indices.iter().map(|&index| &self.payments[index]).collect();
         let timeout_ms = Some(MAX_WAIT.as_millis() as u64);
-        let query = SubmitQuery { wait: self.wait, timeout_ms, as_of: self.as_of };
+        let query =
+            SubmitQuery { wait: self.wait, timeout_ms, as_of: self.as_of, ..Default::default() };
         let (target, body) = (format_target("/v1/payments", &query), encode_json(&payments));
         self.transport.send_request(Routing::RoundRobin, &target, NDJSON, Some(body)).await
     }

@@ -41,6 +41,12 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
 type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<TokioIo<TcpStream>>, BoxError>;
 
+#[derive(Clone)]
+pub(crate) struct RequestBody {
+    pub media_type: &'static str,
+    pub bytes: Bytes,
+}
+
 pub(crate) struct Transport {
     pool: legacy::Client<Connector, Full<Bytes>>,
     pub endpoints: Endpoints,
@@ -94,25 +100,26 @@ impl Transport {
         })
     }
 
-    /// Sends a POST request with the JSON `body`, or a GET request if there is none, and converts
+    /// Sends a POST request with `body`, or a GET request if there is none, and converts
     /// an error status to [`ClientError::Rejected`].
     pub async fn send_to(
         &self,
         endpoint: &Endpoint,
         target: &str,
         accept: &'static str,
-        body: Option<Bytes>,
+        body: Option<RequestBody>,
     ) -> Result<Response<Incoming>, ClientError> {
         let mut builder = Request::builder()
             .uri([&endpoint.base_url, target].concat())
             .header(AUTHORIZATION, self.authorization.clone())
             .header(ACCEPT, HeaderValue::from_static(accept));
-        if body.is_some() {
-            builder =
-                builder.method(Method::POST).header(CONTENT_TYPE, HeaderValue::from_static(JSON));
+        if let Some(RequestBody { media_type, .. }) = body {
+            builder = builder
+                .method(Method::POST)
+                .header(CONTENT_TYPE, HeaderValue::from_static(media_type));
         }
         let request = builder
-            .body(Full::new(body.unwrap_or_default()))
+            .body(Full::new(body.map(|it| it.bytes).unwrap_or_default()))
             .map_err(|error| ClientError::Config(format!("request URL: {error}")))?;
         match self.pool.request(request).await {
             Ok(response) if response.status().is_success() => Ok(response),
@@ -175,6 +182,7 @@ pub(crate) fn format_target(path: &str, query: &impl Serialize) -> String {
     [path, "?", &query].concat()
 }
 
-pub(crate) fn encode_json(document: &impl Serialize) -> Bytes {
-    serde_json::to_vec(document).expect("API documents serialize to JSON").into()
+pub(crate) fn encode_json(document: &impl Serialize) -> RequestBody {
+    let bytes = serde_json::to_vec(document).expect("API documents serialize to JSON").into();
+    RequestBody { media_type: JSON, bytes }
 }

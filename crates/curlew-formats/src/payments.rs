@@ -8,7 +8,9 @@ mod list_cells;
 use std::io::Read;
 
 pub use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
-pub use csv_reader::{ADDRESS_WORDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row};
+pub use csv_reader::{
+    ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row,
+};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::{PaymentRecord, is_uetr_id};
 pub use list_cells::format_list_cell;
@@ -65,7 +67,27 @@ pub fn read_payments<'a>(
     reader: impl Read + Send + 'a,
     options: PaymentOptions,
 ) -> Result<PaymentReader<'a>, InputError> {
-    PaymentReader::new(Source::new(reader)?, options)
+    let source = Source::new(reader)?;
+    Ok(PaymentReader::new(match source.is_xml() {
+        true => Format::Iso20022(IsoPayments::new(source, options).into()),
+        false => Format::Csv(CsvPayments::new(source)?.into()),
+    }))
+}
+
+/// Like [`read_payments`] for ISO 20022 alone, without a DOCTYPE. The tree of a transaction takes up to 50 times its
+/// `max_transaction_bytes`, so a server needs a lower limit than that of a file.
+pub fn read_payment_messages<'a>(
+    reader: impl Read + Send + 'a,
+    options: PaymentOptions,
+    max_transaction_bytes: usize,
+) -> Result<PaymentReader<'a>, InputError> {
+    let source = Source::new(reader)?;
+    if !source.is_xml() {
+        return Err(InputError::new("the text does not start with `<`, expected ISO 20022 XML"));
+    }
+    let mut payments = IsoPayments::new(source, options);
+    payments.reader.restrict_input(max_transaction_bytes);
+    Ok(PaymentReader::new(Format::Iso20022(payments.into())))
 }
 
 /// Yields each payment of a file with the line on which it starts, and ends after an error. A file
@@ -87,13 +109,8 @@ enum Format<'a> {
 }
 
 impl<'a> PaymentReader<'a> {
-    fn new(source: Source<'a>, options: PaymentOptions) -> Result<Self, InputError> {
-        let format = if source.is_xml() {
-            Format::Iso20022(Box::new(IsoPayments::new(source, options.member_codes)))
-        } else {
-            Format::Csv(Box::new(CsvPayments::new(source)?))
-        };
-        Ok(Self { format, has_payment: false, is_finished: false })
+    fn new(format: Format<'a>) -> Self {
+        Self { format, has_payment: false, is_finished: false }
     }
 
     /// Returns what a user should know about the payments read so far: CSV columns that are

@@ -135,6 +135,7 @@ pub(crate) struct XmlReader<'a> {
     follows_byte_order_mark: bool,
     /// The first line that has a second reading.
     ambiguous_line: Option<u64>,
+    rejects_doctype: bool,
 }
 
 /// The state of a file that is decoded with the encoding of its first declaration.
@@ -160,7 +161,8 @@ impl<'a> XmlReader<'a> {
         let transcoding =
             source.declared_encoding.map(|encoding| Transcoding { encoding, is_declared: true });
         let (lines, follows_byte_order_mark) = (LineCounter::default(), source.has_byte_order_mark);
-        let stream = MeteredStream { stream: source.into_stream(), lines, record_length: 0 };
+        let (stream, max_record_bytes) = (source.into_stream(), MAX_RECORD_BYTES);
+        let stream = MeteredStream { stream, lines, record_length: 0, max_record_bytes };
         let mut reader = Reader::from_reader(stream);
         reader.config_mut().expand_empty_elements = true;
         Self {
@@ -172,7 +174,14 @@ impl<'a> XmlReader<'a> {
             declared_encoding: None,
             follows_byte_order_mark,
             ambiguous_line: None,
+            rejects_doctype: false,
         }
+    }
+
+    /// Replaces [`MAX_RECORD_BYTES`], and makes a document type declaration an error. Otherwise one is ignored.
+    pub(crate) fn restrict_input(&mut self, max_record_bytes: usize) {
+        self.reader.get_mut().max_record_bytes = max_record_bytes;
+        self.rejects_doctype = true;
     }
 
     /// Returns a warning if any text so far has a second reading.
@@ -298,6 +307,9 @@ impl<'a> XmlReader<'a> {
                         },
                     }
                 }
+                Event::DocType(_) if self.rejects_doctype => {
+                    return fail("the XML has a DOCTYPE, which ISO 20022 does not allow");
+                }
                 Event::Eof if self.depth > 0 => {
                     return fail("the file ends inside an element; it is truncated");
                 }
@@ -373,6 +385,7 @@ struct MeteredStream<'a> {
     stream: Stream<'a>,
     lines: LineCounter,
     record_length: usize,
+    max_record_bytes: usize,
 }
 
 impl Read for MeteredStream<'_> {
@@ -385,8 +398,12 @@ impl Read for MeteredStream<'_> {
 
 impl BufRead for MeteredStream<'_> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.record_length > MAX_RECORD_BYTES {
-            return Err(io::Error::other("an element is longer than 8 MiB"));
+        if self.record_length > self.max_record_bytes {
+            let limit = match self.max_record_bytes >> 20 {
+                0 => format!("{} KiB", self.max_record_bytes >> 10),
+                mebibytes => format!("{mebibytes} MiB"),
+            };
+            return Err(io::Error::other(format!("an element is longer than {limit}")));
         }
         self.stream.fill_buf()
     }

@@ -83,13 +83,23 @@ pub struct SealedTransaction {
     pub metadata: [u8; 16],
 }
 
+/// What the log keeps of the valid advice of a final payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalAdvice {
+    /// It is stored with the mark of the position.
+    pub transaction: SealedTransaction,
+    /// The row by which a return finds the payment. Its number follows from the sender and the `payment_id`,
+    /// and is above every position. It states a final fact, so it is stored whatever the presentation is.
+    pub alias: Option<(u64, SealedTransaction)>,
+}
+
 /// An operation on the process's log of accepted advices. They must be applied in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdviceCommand {
     /// If the result is [`Presentation::First`], durably marks the position with the tag of an
     /// idempotency key, and stores its transaction.
-    Grant(u64, Option<Tag>, Option<SealedTransaction>),
-    /// Reads the transaction of the position.
+    Grant(u64, Option<Tag>, Option<FinalAdvice>),
+    /// Reads the transaction of the position, or the row of an [alias](FinalAdvice::alias).
     Find(u64),
     /// Records that the request of the position's mark has accepted it.
     Confirm(u64),

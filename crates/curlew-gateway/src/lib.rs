@@ -50,7 +50,8 @@ use curlew_timers::TimerTable;
 use self::admission::Admitter;
 pub use self::admission::{Admission, Rejection};
 pub use self::advice_log::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, SealedTransaction,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, FinalAdvice, Presentation,
+    SealedTransaction,
 };
 pub use self::error::GatewayError;
 pub use self::keys::{

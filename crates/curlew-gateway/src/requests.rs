@@ -7,7 +7,7 @@ use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
 use crate::admission::{Admission, Rejection};
-use crate::advice_log::{Presentation, SealedTransaction};
+use crate::advice_log::{FinalAdvice, Presentation, SealedTransaction};
 use crate::reads::recovery::UNRECORDED_VERDICT_REASON;
 use crate::tags::TaggedPayment;
 
@@ -38,9 +38,9 @@ pub enum Request {
         /// Depends on the position and on the idempotency key of the request, if it has one.
         key_tag: Option<Tag>,
         /// What [`Self::FindAdvice`] returns afterwards.
-        transaction: Option<SealedTransaction>,
+        transaction: Option<FinalAdvice>,
     },
-    /// Looks up the transaction of an accepted advice by its position.
+    /// Looks up the transaction of an accepted advice by its position, or the row of an alias.
     FindAdvice(u64),
     /// Asks the member's processes for the certificate of a position. The one that dealt it has it before
     /// the ledger does.

@@ -25,8 +25,32 @@ pub struct NewPayment {
     pub payment_id: String,
     /// The content.
     pub payment: Payment,
-    /// Why it is invalid as a new payment. It may still repeat an earlier one.
-    pub error: Option<PaymentError>,
+    /// For a return, the id of the counterparty's payment.
+    pub original_payment_id: Option<String>,
+    /// The other ids that earlier releases derived from its ISO 20022 message.
+    pub former_ids: Vec<String>,
+    /// Why it cannot be a new payment. It may still repeat an earlier one.
+    pub error: Option<BackendError>,
+}
+
+/// Why a return cannot be a new payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReturnFault {
+    /// The original may be voidable or voided, or no payment at all.
+    #[error(
+        "names no payment from the counterparty that this member has verified as final; verify the \
+         advice of that payment until its finality is final"
+    )]
+    UnknownOriginal,
+    /// The return would probably fail too, and two failures would name the original's receiver.
+    #[error("names a payment that has failed a rule, in its first audit or its latest re-audit")]
+    FailedOriginal,
+    /// The references of a pacs.004 fit several payments.
+    #[error(
+        "the original's message has several transactions with this EndToEndId; submit the return as \
+         CSV or JSON, with the payment_id in the original's advice and without message_references"
+    )]
+    AmbiguousOriginal,
 }
 
 /// The parts of an advice that tie its payment to the ledger.
@@ -61,12 +85,24 @@ pub struct VerifiedAdvice {
 /// no amount or party.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum BackendError {
+    /// The payment is invalid as a new one (422).
+    #[error(transparent)]
+    InvalidPayment(#[from] PaymentError),
     /// The payment reuses an identifier with other content (409).
     #[error("payment_id was already submitted with other content")]
     Conflict,
     /// The payment has the id and the date of one that the gateway cannot compare it with (409).
     #[error("payment_id was already submitted under a lost key, and counts as other content")]
     LostKey,
+    /// An earlier release derived this other id from the payment's message, and it is in use (409).
+    #[error(
+        "an earlier release may have submitted this transaction as {0:?}; look up that payment_id, or \
+         compare the message with `curlew submit`"
+    )]
+    FormerId(String),
+    /// The payment is a return of one that cannot be returned (422).
+    #[error("original_payment_id: {0}")]
+    InvalidReturn(#[from] ReturnFault),
     /// The statement at `index` has used up its revisions (422).
     #[error("the statement has been corrected {} times, which is the maximum", u16::MAX)]
     RevisionLimit {
@@ -208,6 +244,13 @@ pub trait GatewayBackend: Send + Sync + 'static {
     fn synchronize_states(&self) -> impl Future<Output = Result<(), BackendError>> + Send {
         async { Ok(()) }
     }
+
+    /// Returns the index and the error of each of `payments` that cannot be new, because of a payment that it
+    /// refers to: `InvalidReturn`, `FormerId` or `Unavailable`. No message leaves the member.
+    fn check_references(
+        &self,
+        payments: &[NewPayment],
+    ) -> impl Future<Output = Result<Vec<(usize, BackendError)>, BackendError>> + Send;
 
     /// Queues the new ones of `payments` (1 to 4,096). A payment whose identifier and content are
     /// known, from this call or an earlier one, is the same payment. One that was refused below the

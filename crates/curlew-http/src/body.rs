@@ -5,13 +5,15 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use curlew_api::{JSON, MAX_BODY_BYTES, ProblemKind};
+use curlew_api::{JSON, MAX_BODY_BYTES, ProblemKind, XML};
 use http_body_util::{BodyExt, Limited};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Limits;
 use crate::error::ApiError;
 use crate::quota::Quota;
+
+type ReservedBytes = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(crate) struct BodyReader {
     memory: Quota,
@@ -24,6 +26,18 @@ pub(crate) struct JsonBody {
     _permit: OwnedSemaphorePermit,
 }
 
+/// A body that is ISO 20022 messages in any encoding. It counts toward the same limit.
+pub(crate) struct XmlBody {
+    pub bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// The body of a request that takes payments.
+pub(crate) enum PaymentBody {
+    Json(JsonBody),
+    Xml(XmlBody),
+}
+
 impl BodyReader {
     pub fn new(limits: &Limits) -> Self {
         let memory = Quota::new("bytes of request bodies", limits.buffered_body_bytes);
@@ -31,12 +45,31 @@ impl BodyReader {
     }
 
     pub async fn read_json(&self, request: Request) -> Result<JsonBody, ApiError> {
-        let content_type = request.headers().get(CONTENT_TYPE);
-        if !content_type.is_some_and(|value| is_media_type(value.to_str().unwrap_or(""), JSON)) {
+        if !has_content_type(&request, JSON) {
             let detail = format!("expected `Content-Type: {JSON}`");
             return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
         }
-        let result = tokio::time::timeout(self.timeout, self.read_text(request.into_body())).await;
+        let (bytes, _permit) = self.read_bytes(request).await?;
+        let text = String::from_utf8(bytes).map_err(|error| {
+            ApiError::new(ProblemKind::MalformedRequest, format!("the body is not UTF-8: {error}"))
+        })?;
+        Ok(JsonBody { text, _permit })
+    }
+
+    pub async fn read_payments(&self, request: Request) -> Result<PaymentBody, ApiError> {
+        if has_content_type(&request, JSON) {
+            return self.read_json(request).await.map(PaymentBody::Json);
+        } else if ![XML, "text/xml"].into_iter().any(|it| has_content_type(&request, it)) {
+            let detail = format!("expected `Content-Type: {JSON}`, or `{XML}` for ISO 20022");
+            return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
+        }
+        let (bytes, _permit) = self.read_bytes(request).await?;
+        Ok(PaymentBody::Xml(XmlBody { bytes, _permit }))
+    }
+
+    async fn read_bytes(&self, request: Request) -> Result<ReservedBytes, ApiError> {
+        let result =
+            tokio::time::timeout(self.timeout, self.read_frames(request.into_body())).await;
         result.map_err(|_| {
             let detail = format!("the body was incomplete after {:?}", self.timeout);
             ApiError::new(ProblemKind::RequestTimeout, detail)
@@ -51,7 +84,7 @@ impl BodyReader {
         tokio::spawn(tokio::time::timeout(self.timeout, discard));
     }
 
-    async fn read_text(&self, mut body: Body) -> Result<JsonBody, ApiError> {
+    async fn read_frames(&self, mut body: Body) -> Result<ReservedBytes, ApiError> {
         let mut reserved_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut permit = self.reserve_memory(0, reserved_length)?;
         let mut bytes = Vec::with_capacity(reserved_length);
@@ -67,10 +100,7 @@ impl BodyReader {
             }
             bytes.extend_from_slice(&chunk);
         }
-        let text = String::from_utf8(bytes).map_err(|error| {
-            ApiError::new(ProblemKind::MalformedRequest, format!("the body is not UTF-8: {error}"))
-        })?;
-        Ok(JsonBody { text, _permit: permit })
+        Ok((bytes, permit))
     }
 
     fn reserve_memory(
@@ -84,6 +114,11 @@ impl BodyReader {
         }
         self.memory.reserve_units((new_length - old_length) as u32)
     }
+}
+
+fn has_content_type(request: &Request, media_type: &str) -> bool {
+    let value = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    value.is_some_and(|value| is_media_type(value, media_type))
 }
 
 /// Whether `header_value` names `media_type`, with any parameters.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::{Digest, Secret};
+use curlew_formats::MemberCodes;
 use curlew_rules::{MemberDirectory, MemberId, SizeClass};
 use tokio::sync::watch;
 
@@ -28,6 +29,8 @@ pub struct ApiConfig {
     pub member: MemberId,
     /// The class to which it pads its payments, unless the policy's minimum is larger.
     pub size_class: SizeClass,
+    /// Maps the agents of ISO 20022 messages to members. Without it, an agent's code is its member's name.
+    pub member_codes: Option<MemberCodes>,
     /// The members of the network. Each value extends the previous one, and has every member that the
     /// backend has listed.
     pub directory: watch::Receiver<Arc<MemberDirectory>>,

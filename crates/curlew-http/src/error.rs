@@ -111,7 +111,11 @@ impl From<BackendError> for ApiError {
     fn from(error: BackendError) -> Self {
         let describe = |kind| Problem::new(kind, error.to_string());
         Self::from(match error {
-            BackendError::Conflict => {
+            BackendError::InvalidPayment(error) => return error.into(),
+            BackendError::InvalidReturn(_) => {
+                describe(ProblemKind::InvalidPayment).with_field("original_payment_id")
+            }
+            BackendError::Conflict | BackendError::FormerId(_) => {
                 describe(ProblemKind::PaymentConflict).with_field("payment_id")
             }
             BackendError::LostKey => {

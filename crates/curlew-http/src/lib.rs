@@ -13,6 +13,7 @@ mod firm_page;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gateway;
+mod messages;
 mod metrics;
 mod monitoring;
 mod openapi;
@@ -29,7 +30,7 @@ mod web_page;
 mod wire;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery, ReturnFault,
     VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};

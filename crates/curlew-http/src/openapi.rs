@@ -71,6 +71,12 @@ pub(crate) enum Payments {
     Many(Vec<PaymentRecord>),
 }
 
+/// ISO 20022 messages as a file holds them: pacs.008, pacs.009 or pacs.004, with up to 4,096 transactions.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub(crate) struct Messages(Vec<u8>);
+
 /// One result for one payment, or an array in the order of the request.
 #[derive(serde::Serialize, ToSchema)]
 #[serde(untagged)]
@@ -205,7 +211,7 @@ fn add_error_responses(operation: &mut Operation) {
         (needs_token, "401", "The bearer token is missing or unknown"),
         (has_body, "408", "The body did not arrive in time"),
         (has_body, "413", "The body has too many bytes or rows"),
-        (has_body, "415", "The content type is not `application/json`"),
+        (has_body, "415", "The content type is none of those of the request body"),
         (needs_token, "429", "The gateway is overloaded; retry after `Retry-After` seconds"),
         (needs_token, "500", "The gateway failed"),
         (needs_token, "503", "The gateway is not ready; retry after `Retry-After` seconds"),

@@ -131,6 +131,10 @@ pub struct GatewayConfig {
     /// Whether the member can void each payment within the void window.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub voidable: bool,
+    /// The table that maps the agents of the ISO 20022 messages in requests to members. All of the member's
+    /// processes need the same one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_codes_file: Option<PathBuf>,
     /// Present if the member runs several gateway processes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<ReplicaAddresses>,
@@ -266,6 +270,7 @@ impl ConfigFile for GatewayConfig {
         paths.extend(&mut self.tag_key_file);
         paths.extend(&mut self.former_key_files);
         paths.extend(&mut self.advice_mirror_directory);
+        paths.extend(&mut self.member_codes_file);
         paths
     }
 }

@@ -50,7 +50,7 @@ pub use policy::{
 pub use reaudit::ReauditRule;
 pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,
-    ValidatedFields, check_payment_id,
+    ValidatedFields, check_payment_id, hash_payment_id,
 };
 pub use screening::{BUCKET_COUNT, KeyEncoding, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
 pub use size_class::{SizeClass, UnknownSizeClass};

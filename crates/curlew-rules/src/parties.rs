@@ -162,6 +162,12 @@ impl PaymentKeys {
         self.party_digest
     }
 
+    /// Makes [`Self::party_digest`], and so the content tag and the commitment, cover the link of a return.
+    pub(crate) fn bind_original_id(&mut self, original_id: &str) {
+        let bind = |Digest(parties)| [&parties, original_id.as_bytes()].concat();
+        self.party_digest = self.party_digest.map(|it| Digest::compute("payment/return", bind(it)));
+    }
+
     /// Identifies the `message_references` of that record, unless they are empty.
     pub fn reference_digest(&self) -> Option<Digest> {
         self.reference_digest

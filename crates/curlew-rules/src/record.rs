@@ -70,6 +70,10 @@ pub struct PaymentRecord {
     /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub message_references: String,
+    /// Makes the payment a return: the `payment_id` under which `counterparty` sent the payment that is
+    /// returned. It is part of the content, and only the advice shows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_payment_id: Option<String>,
     /// Submits the payment even if its parties need a larger size class than its member's. Everyone then
     /// sees that class, which can reveal the receiver. The flag is no part of the content.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -200,7 +204,7 @@ impl PaymentRecord {
             currency,
             settlement_date,
             screening_keys,
-            id_digest: Some(Digest::compute("payment/id", &self.payment_id)),
+            id_digest: Some(hash_payment_id(&self.payment_id)),
             size_class: SizeClass::Two,
         })
     }
@@ -235,7 +239,12 @@ impl PaymentRecord {
             .map_err(|error| PaymentError::new("amount", error))?;
         let settlement_date = (self.settlement_date.parse::<SettlementDate>())
             .map_err(|error| PaymentError::new("settlement_date", error))?;
-        let screening_keys = self.derive_screening_keys()?;
+        let mut screening_keys = self.derive_screening_keys()?;
+        if let Some(original_id) = &self.original_payment_id {
+            check_payment_id(original_id)
+                .map_err(|error| PaymentError::new("original_payment_id", error.fault))?;
+            screening_keys.bind_original_id(original_id);
+        }
         Ok(ValidatedFields { amount, currency, settlement_date, screening_keys })
     }
 
@@ -255,6 +264,11 @@ impl PaymentRecord {
             .chain(self.other_identifiers.iter().map(|id| ("other_identifiers", Identifier, &**id)))
             .chain(self.other_names.iter().map(|name| ("other_names", Name, &**name)))
     }
+}
+
+/// Returns the [`Payment::id_digest`] of `payment_id`.
+pub fn hash_payment_id(payment_id: &str) -> Digest {
+    Digest::compute("payment/id", payment_id)
 }
 
 /// Checks that a new payment can have `payment_id`.

@@ -258,3 +258,21 @@ fn stored_payment_has_the_keys_of_its_release() {
         assert_eq!(form.to_identity_bytes(), payment.to_identity_bytes());
     }
 }
+
+#[test]
+fn link_of_a_return_is_content_and_takes_no_screening_key() {
+    let [plain, first, second] = [None, Some("a"), Some("A")].map(|id| {
+        convert_record(&PaymentRecord { original_payment_id: id.map(Into::into), ..build_record() })
+    });
+    assert_ne!(first.to_identity_bytes(), plain.to_identity_bytes());
+    assert_ne!(first.to_identity_bytes(), second.to_identity_bytes());
+    assert_eq!(*first.screening_keys, *plain.screening_keys);
+    // No list of parties hashes to the digest of a return, since that has a domain of its own.
+    let input = [&plain.screening_keys.party_digest().unwrap().0[..], b"a"].concat();
+    let expected = curlew_crypto::Digest::compute("payment/return", input);
+    assert_eq!(first.screening_keys.party_digest(), Some(expected));
+    for id in [String::new(), " a".into(), "a\n".into(), "a".repeat(129)] {
+        let record = PaymentRecord { original_payment_id: Some(id), ..build_record() };
+        assert_eq!(record.validate().err().unwrap().field(), "original_payment_id");
+    }
+}

@@ -83,6 +83,7 @@ impl KeyValueStore for RecordingStore {
 #[derive(Default)]
 struct AdviceLog {
     positions: BTreeMap<u64, (AdviceMark, Option<SealedTransaction>)>,
+    aliases: BTreeMap<u64, SealedTransaction>,
     gap: Option<AdviceGap>,
     /// They wait for the disk.
     commands: Vec<AdviceCommand>,
@@ -103,11 +104,12 @@ impl AdviceLog {
                 AdviceCommand::Find(position) => {
                     gateway.handle_advice_result(self.read_position(position, None));
                 }
-                AdviceCommand::Grant(position, key_tag, transaction) => {
+                AdviceCommand::Grant(position, key_tag, advice) => {
+                    self.aliases.extend(advice.and_then(|it| it.alias));
                     let result = self.read_position(position, key_tag);
                     if result.presentation == Presentation::First {
                         let mark = key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed);
-                        self.positions.insert(position, (mark, transaction));
+                        self.positions.insert(position, (mark, advice.map(|it| it.transaction)));
                     }
                     gateway.handle_advice_result(result);
                 }
@@ -118,7 +120,8 @@ impl AdviceLog {
     fn read_position(&self, position: u64, key_tag: Option<Tag>) -> AdviceResult {
         let (mark, transaction) = self.positions.get(&position).copied().unzip();
         let presentation = Presentation::from_log(mark, key_tag, self.gap);
-        AdviceResult { position, presentation, transaction: transaction.flatten() }
+        let transaction = transaction.flatten().or(self.aliases.get(&position).copied());
+        AdviceResult { position, presentation, transaction }
     }
 }
 

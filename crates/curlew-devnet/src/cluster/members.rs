@@ -1,5 +1,7 @@
 //! The members of a local cluster: those that it gains after its genesis, and their gateways' settings.
 
+use std::path::PathBuf;
+
 use curlew_node::config::{ConfigFile, GatewayConfig};
 use curlew_operator::deployment::{Endpoint, MemberPlan, PublicPart, provision_member};
 use curlew_rules::SizeClass;
@@ -8,7 +10,7 @@ use super::files::update_toml;
 use super::{LocalCluster, PortReservation, Role, Topology, lock_cluster, stop_nodes};
 
 /// Values of [`GatewayConfig`] that all gateways of a local cluster get. `None` keeps a value.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct GatewaySettings {
     /// [`GatewayConfig::size_class`].
     pub size_class: Option<SizeClass>,
@@ -16,6 +18,8 @@ pub struct GatewaySettings {
     pub void_if_failed: Option<bool>,
     /// [`GatewayConfig::voidable`].
     pub voidable: Option<bool>,
+    /// [`GatewayConfig::member_codes_file`], as an absolute path.
+    pub member_codes_file: Option<PathBuf>,
 }
 
 impl GatewaySettings {
@@ -24,13 +28,16 @@ impl GatewaySettings {
             size_class: Some(config.size_class),
             void_if_failed: Some(config.void_if_failed),
             voidable: Some(config.voidable),
+            member_codes_file: config.member_codes_file.clone(),
         }
     }
 
-    fn apply_to(self, config: &mut GatewayConfig) {
+    fn apply_to(&self, config: &mut GatewayConfig) {
         config.size_class = self.size_class.unwrap_or(config.size_class);
         config.void_if_failed = self.void_if_failed.unwrap_or(config.void_if_failed);
         config.voidable = self.voidable.unwrap_or(config.voidable);
+        config.member_codes_file =
+            self.member_codes_file.clone().or(config.member_codes_file.take());
     }
 }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use curlew_rules::{
     MAX_PARTY_LENGTH, PaymentError, PaymentFault, PaymentRecord, ValidatedFields, contains_iban,
-    is_rounded_number, is_screened,
+    is_placeholder, is_rounded_number, is_screened,
 };
 
 use super::list_cells::{find_wrapped_values, split_unquoted_values, split_values};
@@ -42,6 +42,9 @@ pub const REFERENCES_COLUMN: &str = "message_references";
 
 /// The further column of such a file for [`PaymentRecord::address_words`].
 pub const ADDRESS_WORDS_COLUMN: &str = "address_words";
+
+/// The further column of a file with returns.
+pub const ORIGINAL_ID_COLUMN: &str = "original_payment_id";
 
 /// The columns that hold one value each. The first [`REQUIRED_COLUMN_COUNT`] are required.
 const COLUMNS: [&str; 12] = *PAYMENT_COLUMNS.first_chunk().unwrap();
@@ -90,6 +93,7 @@ struct RowConverter {
     references_index: usize,
     address_words_index: usize,
     former_fields_index: usize,
+    original_id_index: usize,
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
     address_line_indices: Vec<usize>,
@@ -138,6 +142,7 @@ impl RowConverter {
             references_index: header.get_indices([REFERENCES_COLUMN])?[0],
             address_words_index: header.get_indices([ADDRESS_WORDS_COLUMN])?[0],
             former_fields_index: header.get_indices([FORMER_FIELDS_COLUMN])?[0],
+            original_id_index: header.get_indices([ORIGINAL_ID_COLUMN])?[0],
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
             address_line_indices: Vec::new(),
@@ -155,6 +160,7 @@ impl RowConverter {
                     converter.references_index,
                     converter.address_words_index,
                     converter.former_fields_index,
+                    converter.original_id_index,
                 ]
                 .contains(&index)
             {
@@ -209,6 +215,7 @@ impl RowConverter {
             address_words: split_lists(row, &[self.address_words_index], split_values),
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
+            original_payment_id: parse_original_id(row.get(self.original_id_index))?,
             allow_larger_size_class: false,
         };
         // A line break may separate two values or wrap one, so both readings are screened.
@@ -275,6 +282,15 @@ impl RowConverter {
             None => Ok(()),
         }
     }
+}
+
+/// Returns `None` for the empty cell or the placeholder that an export has in the row of an ordinary payment.
+fn parse_original_id(cell: &str) -> Result<Option<String>, InputError> {
+    let cell = unescape_spreadsheet_text(cell);
+    if is_rounded_number(cell) {
+        return Err(InputError::new(ROUNDED_NUMBER).with_field(ORIGINAL_ID_COLUMN));
+    }
+    Ok((!is_placeholder(cell)).then(|| cell.to_owned()))
 }
 
 /// Whether `cell` is a rounded number that no repetition of a file can have either. The other spellings

@@ -1,8 +1,9 @@
-//! Reads ISO 20022 credit transfers between institutions: pacs.008 and pacs.009.
+//! Reads ISO 20022 credit transfers between institutions, pacs.008 and pacs.009, and their returns, pacs.004.
 
 mod ids;
 mod members;
 mod parties;
+mod returns;
 mod totals;
 mod uetr_ids;
 
@@ -11,24 +12,27 @@ use std::collections::VecDeque;
 use curlew_rules::{Currency, PaymentRecord, parse_amount};
 use ids::{PaymentIds, TransactionIds};
 use members::MemberResolver;
+use returns::ReturnIds;
 use totals::Totals;
 use uetr_ids::UetrIds;
 
 use super::list_cells::split_converted_lists;
-use super::{LocatedPayment, PaymentOrigin};
+use super::{LocatedPayment, PaymentOptions, PaymentOrigin};
+use crate::InputError;
 use crate::iso20022::{
     MessageFinder, MessageStart, MessageType, check_header_size, check_no_nested_message,
     get_required, parse_currency, parse_date_element,
 };
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
-use crate::{InputError, MemberCodes};
 
 /// The early versions of pacs.009 have the element `FinInstnCdtTrf`.
 const MESSAGE_TYPE: MessageType = MessageType {
-    description: "pacs.008 or pacs.009",
-    element_names: &["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"],
+    description: "pacs.008, pacs.009 or pacs.004",
+    element_names: &["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf", RETURN_ELEMENT],
 };
+
+const RETURN_ELEMENT: &str = "PmtRtr";
 
 /// The most transactions in one message, whose references are counted in memory.
 const MAX_TRANSACTION_COUNT: usize = 500_000;
@@ -46,7 +50,7 @@ pub(super) const FORMER_REFERENCES_SUFFIX: &str = "//former";
 
 /// The messages of one file.
 pub(super) struct IsoPayments<'a> {
-    reader: XmlReader<'a>,
+    pub(super) reader: XmlReader<'a>,
     finder: MessageFinder,
     members: MemberResolver,
     open_message: Option<OpenMessage>,
@@ -63,18 +67,19 @@ struct OpenMessage {
     header: Element,
     ids: PaymentIds,
     uetr_ids: UetrIds,
+    return_ids: ReturnIds,
     totals: Totals,
     /// The error of the first invalid payment.
     payment_error: Option<InputError>,
 }
 
 impl<'a> IsoPayments<'a> {
-    pub(super) fn new(source: Source<'a>, member_codes: Option<MemberCodes>) -> Self {
+    pub(super) fn new(source: Source<'a>, options: PaymentOptions) -> Self {
         Self {
             was_read_as_utf8: source.was_read_as_utf8,
             reader: XmlReader::new(source),
             finder: MessageFinder::new(MESSAGE_TYPE),
-            members: MemberResolver::new(member_codes),
+            members: MemberResolver::new(options.member_codes),
             open_message: None,
             buffered_payments: VecDeque::new(),
             undated_count: 0,
@@ -113,17 +118,17 @@ impl<'a> IsoPayments<'a> {
         let header = (self.reader.read_child()?)
             .filter(|child| child.name == "GrpHdr")
             .ok_or_else(|| element.build_error("GrpHdr", "is missing"))?;
-        // Every payment gets a copy of the header's id and parties.
-        check_header_size(&header)?;
-        check_no_nested_message(&header)?;
-        parties::check_header_parties(&header)?;
+        check_header(&header)?;
+        let amount_name =
+            if element.name == RETURN_ELEMENT { "RtrdIntrBkSttlmAmt" } else { "IntrBkSttlmAmt" };
         let ids = PaymentIds::new(&header, application_header.as_ref())?;
         Ok(Some(OpenMessage {
             uetr_ids: UetrIds::new(&element, &header),
             element,
             header,
             ids,
-            totals: Totals::default(),
+            return_ids: ReturnIds::default(),
+            totals: Totals::new(amount_name),
             payment_error: None,
         }))
     }
@@ -133,26 +138,39 @@ impl<'a> IsoPayments<'a> {
         &mut self,
         mut message: OpenMessage,
     ) -> Result<Option<OpenMessage>, InputError> {
-        while let Some(transaction) = self.reader.read_child()? {
+        let is_return = message.element.name == RETURN_ELEMENT;
+        while let Some(mut transaction) = self.reader.read_child()? {
             check_no_nested_message(&transaction)?;
             match transaction.name.as_str() {
-                "CdtTrfTxInf" => {}
+                "CdtTrfTxInf" if !is_return => {}
+                "TxInf" if is_return => returns::assign_roles(&mut transaction)?,
+                // It applies to every transaction, as the header does.
+                "OrgnlGrpInf" if is_return && message.header.find("OrgnlGrpInf").is_none() => {
+                    message.header.children.push(transaction);
+                    check_header(&message.header)?;
+                    continue;
+                }
                 "SplmtryData" => continue,
                 name => return Err(transaction.build_error(name, "is not part of the message")),
             }
-            let OpenMessage { element, header, ids, uetr_ids, totals, payment_error } =
+            let OpenMessage { element, header, ids, uetr_ids, return_ids, totals, payment_error } =
                 &mut message;
             if totals.transaction_count == MAX_TRANSACTION_COUNT {
                 let cause = format!("has more than {MAX_TRANSACTION_COUNT} transactions");
                 return Err(element.build_error(&element.name, cause));
             }
+            let transfer_ids = (!is_return).then_some(ids);
             let (mut record, mut origin) =
-                self.convert_transaction(header, &transaction, totals, ids)?;
+                self.convert_transaction(header, &transaction, totals, transfer_ids)?;
             // Release 0.3.0 read the transaction without these lines, and with the id of its message.
             let extended = parties::add_identifier_lines([&transaction, header], &record);
-            let identified =
-                uetr_ids.identify_record(&transaction, extended.as_ref().unwrap_or(&record));
-            if let Some(current) = identified.or(extended) {
+            if is_return {
+                record =
+                    return_ids.identify_record(header, &transaction, extended.unwrap_or(record))?;
+            } else if let Some(current) = uetr_ids
+                .identify_record(&transaction, extended.as_ref().unwrap_or(&record))
+                .or(extended)
+            {
                 origin.former_records.insert(0, std::mem::replace(&mut record, current));
             }
             if payment_error.is_none() {
@@ -168,20 +186,24 @@ impl<'a> IsoPayments<'a> {
                 return Ok(Some(message));
             }
         }
+        if is_return && message.totals.transaction_count == 0 {
+            let cause = "is missing; the return of a whole group has no amounts of its payments";
+            return Err(message.element.build_error("TxInf", cause));
+        }
         // A mismatch is reported first: it means that the message is corrupt or incomplete.
         message.totals.check_header(&message.header)?;
         message.payment_error.map_or(Ok(None), Err)
     }
 
-    /// Returns the payment with its origin, and adds it to `totals`.
+    /// Returns the payment with its origin, and adds it to `totals`. Without `ids`, it has no id.
     fn convert_transaction(
         &mut self,
         header: &Element,
         transaction: &Element,
         totals: &mut Totals,
-        ids: &mut PaymentIds,
+        ids: Option<&mut PaymentIds>,
     ) -> Result<(PaymentRecord, PaymentOrigin), InputError> {
-        let amount = get_required(transaction, "IntrBkSttlmAmt")?;
+        let amount = get_required(transaction, totals.amount_name)?;
         let (minor_units, currency) = parse_amount_element(amount)?;
         let date_element =
             [transaction, header].into_iter().find_map(|parent| parent.find("IntrBkSttlmDt"));
@@ -213,8 +235,9 @@ impl<'a> IsoPayments<'a> {
             }
         };
         let former_roots = second_roots.filter(|_| self.was_read_as_utf8);
-        let TransactionIds { payment_id, former_id, references } =
-            ids.derive_id(transaction, former_roots.unwrap_or([header, transaction]))?;
+        let former_roots = former_roots.unwrap_or([header, transaction]);
+        let ids = ids.map(|it| it.derive_id(transaction, former_roots)).transpose()?;
+        let TransactionIds { payment_id, former_id, references } = ids.unwrap_or_default();
         let (mut parties, mut former_parties) = parties::collect_parties(header, transaction);
         if let Some([header, transaction]) = second_roots {
             let (second_parties, second_former_parties) =
@@ -244,6 +267,13 @@ impl<'a> IsoPayments<'a> {
             PaymentOrigin { former_records },
         ))
     }
+}
+
+/// Bounds `header`, whose id and parties every payment gets a copy of.
+fn check_header(header: &Element) -> Result<(), InputError> {
+    check_header_size(header)?;
+    check_no_nested_message(header)?;
+    parties::check_header_parties(header)
 }
 
 /// Returns the minor units and the currency of an amount element.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::failover::Heartbeat;
 use crate::admission::Rejection;
-use crate::advice_log::{AdviceResult, SealedTransaction};
+use crate::advice_log::{AdviceResult, FinalAdvice};
 use crate::tags::TaggedPayment;
 
 /// A decoded frame from another of the member's gateway processes.
@@ -84,7 +84,7 @@ pub(super) enum Call {
     GrantAdvice {
         position: u64,
         key_tag: Option<Tag>,
-        transaction: Option<SealedTransaction>,
+        transaction: Option<FinalAdvice>,
     },
     FindAdvice(u64),
     /// Asks for the parts of the certificate of a position, if the recipient has dealt it and serves its verdict.

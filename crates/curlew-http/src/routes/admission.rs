@@ -8,9 +8,10 @@ use curlew_api::{
 };
 use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
 
-use crate::body::JsonBody;
+use crate::body::PaymentBody;
 use crate::error::ApiError;
 use crate::gateway::Gateway;
+use crate::messages::{Transaction, parse_messages};
 use crate::parsing::{MalformedPayment, RecordList, parse_payments};
 use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
 
@@ -36,8 +37,8 @@ struct ValidatedItems {
     /// Those without one of `rejections`, in order.
     payments: Vec<NewPayment>,
     rejections: Rejections,
-    /// The [`NewPayment::error`] of each payment that has one.
-    errors: BTreeMap<usize, PaymentError>,
+    /// The index in the request of each of `payments`.
+    indices: Vec<usize>,
     payment_ids: Vec<String>,
     is_array: bool,
 }
@@ -45,7 +46,7 @@ struct ValidatedItems {
 /// Validates and queues the payments of `body`.
 pub(super) async fn admit_payments<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
-    body: JsonBody,
+    body: PaymentBody,
     query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<Admission, ApiError> {
@@ -64,14 +65,18 @@ pub(super) async fn admit_payments<B: GatewayBackend>(
 /// Like [`admit_payments`], by the gateway's present view of the ledger.
 async fn admit_by_present_view<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
-    body: Arc<JsonBody>,
+    body: Arc<PaymentBody>,
     query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<Admission, ApiError> {
     let readiness = gateway.backend.get_policy().map(|(_, policy)| policy);
-    let items = prepare_items(gateway, body, readiness.clone().ok(), is_streamed).await;
-    let ValidatedItems { payments, mut rejections, errors, payment_ids, is_array } =
+    let items = prepare_items(gateway, body, readiness.clone().ok(), query, is_streamed).await;
+    let ValidatedItems { mut payments, mut rejections, indices, payment_ids, is_array } =
         items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
+    apply_reference_checks(gateway, &mut payments).await?;
+    let errors = (indices.into_iter().zip(&payments))
+        .filter_map(|(index, payment)| Some((index, payment.error.clone()?)));
+    let mut errors = BTreeMap::from_iter(errors);
     let submission = if payments.is_empty() {
         Ok(Submission::from_final_states(Vec::new()))
     } else {
@@ -85,15 +90,37 @@ async fn admit_by_present_view<B: GatewayBackend>(
     }
     let mut submission = submission?;
     submission.insert_refusals(rejections.keys().map(|&it| (it, RefusalReason::InvalidPayment)));
-    for (index, state) in submission.states.iter().enumerate() {
+    for (index, state) in submission.states.iter_mut().enumerate() {
         let error = match state.get_refusal_reason() {
-            Some(RefusalReason::PaymentConflict) => Some(BackendError::Conflict.into()),
-            Some(RefusalReason::InvalidPayment) => errors.get(&index).map(|&error| error.into()),
+            Some(RefusalReason::PaymentConflict) => Some(BackendError::Conflict),
+            Some(RefusalReason::InvalidPayment) => errors.remove(&index),
             _ => None,
         };
-        rejections.extend(error.map(|error| (index, error)));
+        match error {
+            // The return is new, and may be valid.
+            Some(error @ BackendError::Unavailable(_)) => return Err(error.into()),
+            Some(BackendError::FormerId(_)) => {
+                *state = PaymentState::Refused(RefusalReason::PaymentConflict);
+            }
+            _ => {}
+        }
+        rejections.extend(error.map(|error| (index, error.into())));
     }
     Ok(Admission { submission, rejections, payment_ids, is_array })
+}
+
+/// Gives each of `payments` that has no error yet the one of [`GatewayBackend::check_references`].
+pub(super) async fn apply_reference_checks<B: GatewayBackend>(
+    gateway: &Gateway<B>,
+    payments: &mut [NewPayment],
+) -> Result<(), BackendError> {
+    if payments.iter().all(|it| it.original_payment_id.is_none() && it.former_ids.is_empty()) {
+        return Ok(());
+    }
+    for (index, error) in gateway.await_backend(gateway.backend.check_references(payments)).await? {
+        payments[index].error.get_or_insert(error);
+    }
+    Ok(())
 }
 
 /// Whether `submission` rests only on acceptances, so that a gateway that is not ready may serve it.
@@ -105,15 +132,30 @@ fn is_final(Submission { states, .. }: &Submission) -> bool {
 /// Parses and validates `body`. Without a `policy`, payments are valid only as repetitions.
 async fn prepare_items<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
-    body: Arc<JsonBody>,
+    body: Arc<PaymentBody>,
     policy: Option<Arc<Policy>>,
+    query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<ValidatedItems, ApiError> {
-    let is_small = body.text.len() <= MAX_INLINE_BODY_BYTES;
+    let is_small =
+        matches!(&*body, PaymentBody::Json(json) if json.text.len() <= MAX_INLINE_BODY_BYTES);
     let gateway = gateway.clone();
     let prepare = move || {
-        let list = parse_payments(&body.text)?;
-        Ok(validate_items(&gateway.config, policy.as_deref(), list, is_streamed))
+        let (config, policy) = (&gateway.config, policy.as_deref());
+        Ok(match &*body {
+            PaymentBody::Json(body) => {
+                let RecordList { records, is_array } = parse_payments(&body.text)?;
+                let records = records.into_iter().map(|item| Ok((item?, Vec::new())));
+                ValidatedItems {
+                    is_array,
+                    ..validate_items(config, policy, records, query, is_streamed)
+                }
+            }
+            PaymentBody::Xml(body) => {
+                let records = parse_messages(config, body)?.into_iter().map(Ok);
+                validate_items(config, policy, records, query, is_streamed)
+            }
+        })
     };
     if is_small {
         return prepare();
@@ -124,17 +166,22 @@ async fn prepare_items<B: GatewayBackend>(
 fn validate_items(
     config: &ApiConfig,
     policy: Option<&Policy>,
-    RecordList { records, is_array }: RecordList<Result<PaymentRecord, MalformedPayment>>,
+    records: impl ExactSizeIterator<Item = Result<Transaction, MalformedPayment>>,
+    query: SubmitQuery,
     is_streamed: bool,
 ) -> ValidatedItems {
     let payments = Vec::with_capacity(records.len());
-    let mut items = ValidatedItems { payments, is_array, ..Default::default() };
-    for (index, item) in records.into_iter().enumerate() {
-        let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.payment_id);
+    let mut items = ValidatedItems { payments, is_array: true, ..Default::default() };
+    let validate = |(mut record, former_ids): Transaction| {
+        record.allow_larger_size_class |= query.allow_larger_size_class;
+        Ok(NewPayment { former_ids, ..validate_payment(config, policy, record)? })
+    };
+    for (index, item) in records.enumerate() {
+        let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.0.payment_id);
         items.payment_ids.extend((!is_streamed).then(|| payment_id.clone()));
-        match item.map_err(|it| it.error).and_then(|it| validate_payment(config, policy, it)) {
+        match item.map_err(|it| it.error).and_then(validate) {
             Ok(payment) => {
-                items.errors.extend(payment.error.map(|error| (index, error)));
+                items.indices.push(index);
                 items.payments.push(payment);
             }
             Err(error) => drop(items.rejections.insert(index, error)),
@@ -157,7 +204,7 @@ pub(super) fn validate_payment(
         policy.select_size_class(&payment.payment, config.size_class, allows_larger_class)
     });
     payment.payment.size_class = size_class.unwrap_or(config.size_class);
-    Ok(NewPayment { error: placeholder_check.and(size_class).err(), ..payment })
+    Ok(NewPayment { error: placeholder_check.and(size_class).err().map(Into::into), ..payment })
 }
 
 /// Validates `record` as a payment that this gateway's member sends.
@@ -172,6 +219,8 @@ pub(super) fn convert_own_payment(
         payment_id: record.payment_id,
         address_lines: record.address_lines,
         payment,
+        original_payment_id: record.original_payment_id,
+        former_ids: Vec::new(),
         error: None,
     })
 }

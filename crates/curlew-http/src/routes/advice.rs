@@ -9,14 +9,14 @@ use curlew_api::{
     COMPACT_ADVICE_VERSION, PaymentRecord, Problem, ProblemKind,
 };
 use curlew_rules::Payment;
-use serde::de::DeserializeOwned;
 
 use super::admission::convert_own_payment;
 use super::{GatewayState, QueryResult};
 use crate::body::JsonBody;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
-use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Payments};
+use crate::messages::parse_payment_records;
+use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Messages, Payments};
 use crate::parsing::{RecordList, parse_independent_records};
 use crate::recency::View;
 use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice};
@@ -25,7 +25,8 @@ use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice
 ///
 /// The gateway stores no payment, so the request repeats each payment's content. In an array, an error
 /// affects only its own item.
-#[utoipa::path(post, path = "/v1/advice", tag = "advice", params(AdviceQuery), request_body = Payments, responses(
+#[utoipa::path(post, path = "/v1/advice", tag = "advice", params(AdviceQuery),
+    request_body(content((Payments = "application/json"), (Messages = "application/xml"))), responses(
     (status = 200, description = "What to send to the receiving members", body = CreatedAdvices),
     (status = 404, description = "The only payment is unknown"),
     (status = 409, description = "The only payment is not accepted, has no verdict, or has other content"),
@@ -36,12 +37,13 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     query: QueryResult<AdviceQuery>,
     request: Request,
 ) -> Result<Json<CreatedAdvices>, ApiError> {
-    let body = gateway.body_reader.read_json(request).await?;
+    let body = gateway.body_reader.read_payments(request).await?;
     let Query(AdviceQuery { compact }) = query?;
     let validate = |config: &ApiConfig, record: PaymentRecord| {
         Ok((record.clone(), convert_own_payment(config, record)?))
     };
-    let (items, payments) = parse_items(&gateway, body, "payment", |it| it, validate).await?;
+    let (items, payments) =
+        parse_items(&gateway, body, parse_payment_records, |it| it, validate).await?;
     let proofs = gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
     let mut advices = join_results(items.records, proofs, |payment, proof| {
         let version = get_version(&proof);
@@ -83,8 +85,9 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
         let problem = Problem::new(ProblemKind::MalformedRequest, "idempotency_key is empty");
         return Err(problem.with_field("idempotency_key").into());
     }
+    let parse = |_: &ApiConfig, body: &JsonBody| parse_independent_records(&body.text, "advice");
     let (items, advices) =
-        parse_items(&gateway, body, "advice", |it: &Advice| &it.payment, validate_advice).await?;
+        parse_items(&gateway, body, parse, |it: &Advice| &it.payment, validate_advice).await?;
     let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
     let view = View::from_mark(results.iter().flatten().any(|it| it.reaudits.incomplete));
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
@@ -122,6 +125,8 @@ fn get_version(proof: &AdviceProof) -> u32 {
 /// What the response needs of a valid item, and what the backend needs.
 type Validation<Context, Input> = Result<(Context, Input), ApiError>;
 
+type ParsedItems<T> = Result<RecordList<Result<T, ApiError>>, ApiError>;
+
 /// The context is the position and the sender's name.
 fn validate_advice(
     config: &ApiConfig,
@@ -158,17 +163,19 @@ fn validate_advice(
 /// inputs of the valid ones.
 async fn parse_items<
     B: GatewayBackend,
-    T: DeserializeOwned + Send + 'static,
+    Body: Send + 'static,
+    T: Send + 'static,
     Context: Send + 'static,
     Input: Send + 'static,
 >(
     gateway: &Arc<Gateway<B>>,
-    body: JsonBody,
-    name: &'static str,
+    body: Body,
+    parse_body: fn(&ApiConfig, &Body) -> ParsedItems<T>,
     get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
-    let parse = move || (parse_independent_records(&body.text, name), body);
+    let state = gateway.clone();
+    let parse = move || (parse_body(&state.config, &body), body);
     let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(BackendError::from)?;
     let RecordList { records, is_array } = list?;
     let names = Vec::from_iter(

@@ -1,53 +1,73 @@
-//! Evaluates payments inside the gateway. Nothing is queued, and no message leaves the process.
+//! Evaluates payments inside the gateway. Nothing is queued, and no message leaves the member.
 
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Request, State};
-use curlew_api::{PaymentCheck, PaymentRecord};
+use axum::extract::{Query, Request, State};
+use curlew_api::{CheckQuery, PaymentCheck, PaymentRecord};
 use curlew_rules::Policy;
 
-use super::GatewayState;
-use super::admission::validate_payment;
-use crate::body::JsonBody;
+use super::admission::{apply_reference_checks, validate_payment};
+use super::{GatewayState, QueryResult};
+use crate::body::PaymentBody;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
-use crate::openapi::{PaymentChecks, Payments};
-use crate::parsing::{RecordList, parse_independent_records};
-use crate::{ApiConfig, BackendError, GatewayBackend, RecencyQuery};
+use crate::messages::parse_payment_records;
+use crate::openapi::{Messages, PaymentChecks, Payments};
+use crate::parsing::RecordList;
+use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery};
 
 /// Check payments without submitting them
 ///
 /// Gives the verdicts that a new payment with this content gets under the gateway's latest policy, and names the
 /// fields that match the sanctions list. No other party learns of the request. In an array, an error affects only
 /// its own item.
-#[utoipa::path(post, path = "/v1/payments/check", tag = "payments", request_body = Payments, responses(
+#[utoipa::path(post, path = "/v1/payments/check", tag = "payments", params(CheckQuery),
+    request_body(content((Payments = "application/json"), (Messages = "application/xml"))), responses(
     (status = 200, description = "The verdicts of each payment", body = PaymentChecks),
     (status = 422, description = "The only payment is invalid"),
 ))]
 pub(crate) async fn check_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
+    query: QueryResult<CheckQuery>,
     request: Request,
 ) -> Result<Json<PaymentChecks>, ApiError> {
-    let body = gateway.body_reader.read_json(request).await?;
+    let body = gateway.body_reader.read_payments(request).await?;
+    let Query(query) = query?;
     // Only the periodic query proves the policy current without showing the ledger nodes this request.
     gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-    let RecordList { mut records, is_array } = check_body(gateway, body).await?;
+    let (RecordList { mut records, is_array }, mut payments) =
+        check_body(gateway.clone(), body, query).await?;
+    apply_reference_checks(&gateway, &mut payments).await?;
+    for (result, payment) in records.iter_mut().filter(|it| it.is_ok()).zip(payments) {
+        if let Some(error) = payment.error {
+            *result = Err(error.into());
+        }
+    }
     Ok(Json(match is_array {
         true => PaymentChecks::Many(describe_outcomes(records)),
         false => PaymentChecks::One(records.remove(0)?),
     }))
 }
 
+/// Returns the result of each item, and the payment of each valid one.
 async fn check_body<B: GatewayBackend>(
     gateway: Arc<Gateway<B>>,
-    body: JsonBody,
-) -> Result<RecordList<Result<PaymentCheck, ApiError>>, ApiError> {
+    body: PaymentBody,
+    query: CheckQuery,
+) -> Result<(RecordList<Result<PaymentCheck, ApiError>>, Vec<NewPayment>), ApiError> {
     let (version, policy) = gateway.backend.get_policy()?;
     let check_all = move || {
-        let RecordList { records, is_array } = parse_independent_records(&body.text, "payment")?;
-        let check = |item: Result<_, _>| check_payment(&gateway.config, version, &policy, item?);
-        Ok(RecordList { records: records.into_iter().map(check).collect(), is_array })
+        let RecordList { records, is_array } = parse_payment_records(&gateway.config, &body)?;
+        let mut payments = Vec::with_capacity(records.len());
+        let check = |item: Result<PaymentRecord, ApiError>| {
+            let mut record = item?;
+            record.allow_larger_size_class |= query.allow_larger_size_class;
+            let (check, payment) = check_payment(&gateway.config, version, &policy, record)?;
+            payments.push(payment);
+            Ok(check)
+        };
+        Ok((RecordList { records: records.into_iter().map(check).collect(), is_array }, payments))
     };
     tokio::task::spawn_blocking(check_all).await.map_err(BackendError::from)?
 }
@@ -57,16 +77,17 @@ fn check_payment(
     policy_version: u64,
     policy: &Policy,
     record: PaymentRecord,
-) -> Result<PaymentCheck, ApiError> {
+) -> Result<(PaymentCheck, NewPayment), ApiError> {
     let new = validate_payment(config, Some(policy), record.clone())?;
-    new.error.map_or(Ok(()), Err)?;
+    new.error.clone().map_or(Ok(()), Err)?;
     policy.check_eligibility(&new.payment)?;
     let [_, is_within_limit, is_unlisted] = policy.evaluate(&new.payment)?.to_bits();
-    Ok(PaymentCheck {
-        payment_id: new.payment_id,
+    let check = PaymentCheck {
+        payment_id: new.payment_id.clone(),
         policy_version,
         counterparty_limit: is_within_limit.into(),
         sanctions: is_unlisted.into(),
         matched_fields: if is_unlisted { Vec::new() } else { record.list_matched_fields(policy) },
-    })
+    };
+    Ok((check, new))
 }

@@ -20,7 +20,7 @@ use super::{GatewayState, QueryResult};
 use crate::body::is_media_type;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
-use crate::openapi::{PaymentLookups, PaymentResults, Payments};
+use crate::openapi::{Messages, PaymentLookups, PaymentResults, Payments};
 use crate::parsing::parse_independent_records;
 use crate::recency::View;
 use crate::{BackendError, GatewayBackend, RecencyQuery};
@@ -32,10 +32,11 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 /// Each item of an array has its own result. One that is malformed, invalid or a conflict is `refused`
 /// with a `problem`, and makes the status 207. Submitting a `payment_id` again with the same
 /// content returns the same payment, also if it is refused: a new attempt needs `as_of`.
+/// ISO 20022 messages count as the array of their transactions.
 /// With `Accept: application/x-ndjson`, the response has a line for
 /// each state after `pending`, sent as it is reached; with `wait=none` it has every current state.
 #[utoipa::path(post, path = "/v1/payments", tag = "payments", params(SubmitQuery),
-    request_body = Payments,
+    request_body(content((Payments = "application/json"), (Messages = "application/xml"))),
     responses(
         (status = 200, description = "The states when the wait or its timeout ends", content(
             (PaymentResults = "application/json"),
@@ -60,7 +61,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     }
     let is_streamed = accepts_stream(request.headers());
     // The body is read first, because a response that precedes it resets the client's upload.
-    let body = gateway.body_reader.read_json(request).await?;
+    let body = gateway.body_reader.read_payments(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
     let admission = admit_payments(&gateway, body, query, is_streamed).await;

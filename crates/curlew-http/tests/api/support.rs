@@ -46,6 +46,7 @@ impl Fixture {
         };
         let mut config = ApiConfig {
             size_class: SizeClass::DEFAULT,
+            member_codes: None,
             listen_address: "127.0.0.1:0".parse().unwrap(),
             certificate_file: write_file("certificate.pem", &certificate),
             key_file: write_file("key.pem", &key),

@@ -47,7 +47,7 @@ const REVOKED: &[u8] = &[1];
 /// By the nonce of each start, of any process, that the log was compared with: this process's replica
 /// count at the latest comparison.
 const COMPARED_TABLE: u8 = 3;
-/// By the tag of each granted position: its [`SealedTransaction`].
+/// By the tag of each granted position, and of its alias: the [`SealedTransaction`].
 const TRANSACTION_TABLE: u8 = 4;
 /// One row: the nonce of the latest start of which a quorum of ledger nodes has stored a counter.
 const ACKNOWLEDGED_START_TABLE: u8 = 5;
@@ -410,10 +410,13 @@ impl AdviceLog {
         let (mut results, mut has_new_mark) = (Vec::new(), false);
         for &command in commands {
             match command {
-                AdviceCommand::Grant(position, key_tag, transaction) => {
+                AdviceCommand::Grant(position, key_tag, advice) => {
+                    if let Some((alias, row)) = advice.and_then(|it| it.alias) {
+                        self.write_transaction(alias, row);
+                    }
                     let presentation = self.look_up_position(position, key_tag)?;
                     if presentation == Presentation::First {
-                        self.grant_position(position, key_tag, transaction);
+                        self.grant_position(position, key_tag, advice.map(|it| it.transaction));
                         has_new_mark = true;
                     }
                     results.push(AdviceResult { position, presentation, transaction: None });
@@ -478,6 +481,11 @@ impl AdviceLog {
         self.store.write([(POSITION_TABLE, self.derive_tag(position), encode_mark(mark))]);
     }
 
+    fn write_transaction(&self, position: u64, transaction: SealedTransaction) {
+        let (key, value) = (self.derive_tag(position), codec::encode(&transaction));
+        self.store.write([(TRANSACTION_TABLE, key, value)]);
+    }
+
     fn look_up_position(&self, position: u64, key_tag: Option<Tag>) -> io::Result<Presentation> {
         let gap = self.session.get().map_or(Some(AdviceGap::Loss), |session| {
             (position < session.first_complete_position).then_some(session.gap)
@@ -491,9 +499,9 @@ impl AdviceLog {
         key_tag: Option<Tag>,
         transaction: Option<SealedTransaction>,
     ) {
-        let row = transaction
-            .map(|it| (TRANSACTION_TABLE, self.derive_tag(position), codec::encode(&it)));
-        self.store.write(row);
+        if let Some(transaction) = transaction {
+            self.write_transaction(position, transaction);
+        }
         self.write_mark(
             position,
             Some(key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed)),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use curlew_api::{AdviceVerificationQuery, LatestReaudits, ListedTransaction, PaymentState};
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_crypto::{Digest, merkle};
-use curlew_gateway::{Presentation, Request, Response};
+use curlew_crypto::{Digest, Keystore, merkle};
+use curlew_gateway::{FinalAdvice, Presentation, Request, Response};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, RecencyQuery, VerifiedAdvice,
 };
@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout_at};
 use super::advice_log::derive_key_tag;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
 use super::backfill::wait_for_batches;
+use super::returns::OriginalId;
 use super::sealed_transactions::{LoggedTransactions, find_transactions, seal_transaction};
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
@@ -66,7 +67,20 @@ struct ValidAdvice {
     transaction: AdvisedTransaction,
     outcome: Outcome,
     finality: Finality,
-    binds_id: bool,
+    /// The hash of the `payment_id`, if the opening binds that.
+    id_digest: Option<Digest>,
+}
+
+impl ValidAdvice {
+    /// Returns what the advice log keeps. That has no finality, so it has only final payments.
+    fn seal_rows(&self, key: &dyn Keystore) -> Option<FinalAdvice> {
+        let &Self { transaction, outcome, finality, id_digest } = self;
+        let original_id = id_digest.map(|digest| OriginalId(transaction.member, digest));
+        (finality == Finality::Final).then(|| FinalAdvice {
+            transaction: seal_transaction(key, (transaction, outcome)),
+            alias: original_id.map(|it| it.seal_original(key, (transaction.position, outcome))),
+        })
+    }
 }
 
 pub(super) async fn verify_advices(
@@ -135,18 +149,23 @@ pub(super) async fn verify_advices(
     }
     results.sort_by_key(|&(index, _)| index);
     let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
-    // The log has no finality, so it keeps only the transactions of final payments.
-    let transactions = BTreeMap::from_iter(valid.map(|it| {
-        let is_final = it.finality == Finality::Final;
-        (it.transaction.position, is_final.then_some((it.transaction, it.outcome)))
-    }));
+    let transactions = BTreeMap::from_iter(
+        valid.map(|it| (it.transaction.position, it.seal_rows(&*backend.keys.first))),
+    );
+    let positions = Vec::from_iter(transactions.keys().copied());
+    let read_recent_reaudits = async {
+        let is_recent = positions.is_empty() || backend.wait_for_query(query_id).await.is_ok();
+        // An error must not cost an accepted advice its receipt.
+        read_reaudits(backend, positions, is_recent).await.unwrap_or_default()
+    };
     let (reaudits, presentations) = tokio::join!(
-        read_reaudits(backend, transactions.keys().copied().collect(), query_id),
+        read_recent_reaudits,
         accept_positions(backend, transactions, idempotency_key),
     );
     let mut presentations = presentations?;
     let describe_result = |(_, result): (_, Result<ValidAdvice, BackendError>)| {
-        let ValidAdvice { transaction, outcome, finality, binds_id } = result?;
+        let ValidAdvice { transaction, outcome, finality, id_digest } = result?;
+        let binds_id = id_digest.is_some();
         let AdvisedTransaction { position, policy_version, .. } = transaction;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
         // A second advice for one position is a replay, within a request too.
@@ -158,18 +177,17 @@ pub(super) async fn verify_advices(
     Ok(results.into_iter().map(describe_result).collect())
 }
 
-/// Returns the latest re-audit verdicts of the ascending `positions` from the gateway's own index, after the
-/// recency query `query_id`. It returns none after an error, which must not cost an accepted advice its receipt.
-async fn read_reaudits(
+/// Returns the latest re-audit verdicts of the ascending `positions` from the gateway's own index. They
+/// are marked incomplete unless that `is_recent`.
+pub(super) async fn read_reaudits(
     backend: &Backend,
     positions: Vec<u64>,
-    query_id: u64,
-) -> BTreeMap<u64, LatestReaudits> {
+    is_recent: bool,
+) -> Result<BTreeMap<u64, LatestReaudits>, BackendError> {
     let encoding_start = KeyEncodingStart::from_network(&backend.driver.get_network());
     if positions.is_empty() {
-        return BTreeMap::new();
+        return Ok(BTreeMap::new());
     }
-    let is_recent = backend.wait_for_query(query_id).await.is_ok();
     let read = move |index: &Index| {
         let first_position = index.get_first_reaudit_position()?;
         // Only the positions select re-audit verdicts.
@@ -182,7 +200,7 @@ async fn read_reaudits(
         };
         Ok(listed.into_iter().map(mark).collect())
     };
-    backend.read_index(read).await.unwrap_or_default()
+    backend.read_index(read).await
 }
 
 /// Repeats `look_up` until the index's first position is equal before and after it. An import or pruning
@@ -206,14 +224,14 @@ where
 /// Records `transactions` as accepted, and returns whether each is new or has the same `idempotency_key`.
 async fn accept_positions(
     backend: &Backend,
-    transactions: BTreeMap<u64, Option<(AdvisedTransaction, Outcome)>>,
+    transactions: BTreeMap<u64, Option<FinalAdvice>>,
     idempotency_key: Option<String>,
 ) -> Result<BTreeMap<u64, Result<bool, BackendError>>, BackendError> {
     let first_key = &*backend.keys.first;
     let create_request = |(&position, &transaction): (_, &Option<_>)| Request::AcceptAdvice {
         position,
         key_tag: idempotency_key.as_ref().map(|key| derive_key_tag(first_key, key, position)),
-        transaction: transaction.map(|it| seal_transaction(first_key, it)),
+        transaction,
     };
     let requests = transactions.iter().map(create_request).collect();
     let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
@@ -319,9 +337,9 @@ fn check_advice(
     if finality == Finality::Voided {
         return Err(BackendError::Voided);
     }
-    let binds_id = opening.binds_payment_id();
-    (binds_id || allow_unbound_id)
-        .then_some(ValidAdvice { transaction, outcome, finality, binds_id })
+    let id_digest = advice.payment.id_digest.filter(|_| opening.binds_payment_id());
+    (id_digest.is_some() || allow_unbound_id)
+        .then_some(ValidAdvice { transaction, outcome, finality, id_digest })
         .ok_or(BackendError::UnboundAdvice)
 }
 

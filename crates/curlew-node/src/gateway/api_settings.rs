@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use curlew_crypto::{Keystore, Secret};
+use curlew_formats::{MemberCodes, read_member_codes};
 use curlew_http::{ApiConfig, Limits, Server};
 use curlew_rules::{MemberDirectory, MemberId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::config::{ConfigFile, GatewayConfig};
 use crate::process::Identity;
@@ -18,11 +19,16 @@ use crate::process::Identity;
 pub(super) struct ApiSettings {
     config_file: PathBuf,
     config: RefCell<GatewayConfig>,
+    member_codes: Option<MemberCodes>,
 }
 
 impl ApiSettings {
-    pub(super) fn new(config_file: &Path, config: &GatewayConfig) -> Self {
-        Self { config_file: config_file.into(), config: config.clone().into() }
+    pub(super) fn new(config_file: &Path, config: &GatewayConfig) -> anyhow::Result<Self> {
+        let member_codes = config.member_codes_file.as_ref().map(read_member_codes).transpose()?;
+        for title in member_codes.iter().flat_map(MemberCodes::iter_ignored_columns) {
+            warn!("member_codes_file: column {title:?} is ignored");
+        }
+        Ok(Self { config_file: config_file.into(), config: config.clone().into(), member_codes })
     }
 
     pub(super) fn get_config(&self) -> GatewayConfig {
@@ -46,6 +52,7 @@ impl ApiSettings {
             web_listen_address: config.web_listen_address,
             member,
             size_class: config.size_class,
+            member_codes: self.member_codes.clone(),
             directory,
             limits: Limits { connection_count, ..limits },
         }

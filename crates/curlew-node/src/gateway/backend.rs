@@ -204,6 +204,15 @@ impl GatewayBackend for Backend {
         self.driver.changes.clone()
     }
 
+    async fn check_references(
+        &self,
+        payments: &[NewPayment],
+    ) -> Result<Vec<(usize, BackendError)>, BackendError> {
+        let mut errors = super::returns::check_returns(self, payments).await?;
+        errors.extend(former_payments::find_former_ids(self, payments).await?);
+        Ok(errors)
+    }
+
     async fn submit_payments(
         &self,
         payments: Vec<NewPayment>,

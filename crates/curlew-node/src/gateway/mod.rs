@@ -23,6 +23,7 @@ mod reaudits;
 mod recency;
 mod replica_links;
 mod requests;
+mod returns;
 mod sealed_transactions;
 mod staleness;
 mod storage;
@@ -73,7 +74,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Runs a gateway. SIGHUP makes it read its API's certificate and tokens from `config_file` again.
 pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
     let config = GatewayConfig::load(config_file)?;
-    let api_settings = ApiSettings::new(config_file, &config);
+    let api_settings = ApiSettings::new(config_file, &config)?;
     let Some((identity, member)) = load_identity(&config)? else { return Ok(()) };
     let keys = open_member_keys(&identity, member, &config)?;
     identity.claim_data_directory(&config.node)?;

@@ -51,14 +51,21 @@ fn open_transaction(
     Some((AdvisedTransaction { position, member, policy_version, leaf }, outcome))
 }
 
-/// Returns what the advice logs of the member's processes have of `positions`.
+/// Returns the row that the advice logs of the member's processes have for each position or alias.
+pub(super) async fn find_rows(
+    backend: &Backend,
+    positions: impl Iterator<Item = u64>,
+) -> Vec<Result<Option<SealedTransaction>, BackendError>> {
+    let convert = |_: &mut _, it| if let Response::FoundAdvice(it) = it { Some(it) } else { None };
+    backend.execute_requests(positions.map(Request::FindAdvice).collect(), convert).await
+}
+
+/// Returns the transactions that those logs have of `positions`.
 pub(super) async fn find_transactions(
     backend: &Backend,
     positions: BTreeSet<u64>,
 ) -> Result<LoggedTransactions, BackendError> {
-    let requests = positions.iter().copied().map(Request::FindAdvice).collect();
-    let convert = |_: &mut _, it| if let Response::FoundAdvice(it) = it { Some(it) } else { None };
-    let results = backend.execute_requests(requests, convert).await;
+    let results = find_rows(backend, positions.iter().copied()).await;
     let mut transactions = LoggedTransactions::new();
     for (position, result) in positions.into_iter().zip(results) {
         let opened = result?.and_then(|it| open_transaction(&*backend.keys.first, position, it));

@@ -136,6 +136,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
             uplink_megabits_per_second: None,
             void_if_failed: false,
             voidable: false,
+            member_codes_file: None,
             replicas: (gateways.len() > 1).then(|| ReplicaAddresses {
                 index,
                 listen_address: link.listen_address,

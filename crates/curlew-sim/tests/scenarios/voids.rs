@@ -1,6 +1,6 @@
 //! Each payment id ends as one of refused, voided and final, and only final payments are in the totals.
 
-use curlew_api::{Finality, PaymentState, RefusalReason, Wait};
+use curlew_api::{Finality, PaymentState, RefusalReason, Verdict, Wait};
 use curlew_crypto::Digest;
 use curlew_ledger::BlockInput;
 use curlew_messages::block::Event;
@@ -132,6 +132,39 @@ fn checkpoint_waits_for_the_window_and_a_third_of_the_interval() {
         assert!(age_ms <= 25_000, "position {} is uncovered after {age_ms} ms", covered_count + 1);
     }
     assert_clean(simulation);
+}
+
+#[test]
+fn breach_shows_within_sixty_seconds_of_becoming_final_and_a_voided_one_never() {
+    for window_ms in [15_000, 30_000] {
+        let mut simulation = start_with_limits(create_config(VOIDABLE, window_ms));
+        let has_breach = |simulation: &Simulation| {
+            let report = simulation.read_day_report(OTHER_MEMBER, DATE);
+            report.verdicts.iter().any(|it| it.daily_exposure == Verdict::Fail)
+        };
+        // The later payments keep a window open at all times.
+        let mut ids = (0..).map(|it| it.to_string());
+        let mut run_second = |simulation: &mut Simulation| {
+            submit_amount(simulation, MEMBER, &ids.next().unwrap(), "1000.01");
+            simulation.run_for(1000);
+        };
+        let (voided, _) = complete_amount(&mut simulation, "voided", "2000000.01");
+        complete_void(&mut simulation, voided);
+        (0..8).for_each(|_| run_second(&mut simulation));
+        let position =
+            complete_amount(&mut simulation, "a", "2000000.01").1.get_position().unwrap();
+        while get_listed_finality(&simulation, MEMBER, position) != Some(Finality::Final) {
+            assert!(!has_breach(&simulation), "window of {window_ms} ms");
+            run_second(&mut simulation);
+        }
+        let final_ms = simulation.now_ms() - 1000;
+        while !has_breach(&simulation) {
+            run_second(&mut simulation);
+            assert!(simulation.now_ms() - final_ms <= 60_000, "window of {window_ms} ms");
+        }
+        println!("window of {window_ms} ms: {} ms to the breach", simulation.now_ms() - final_ms);
+        assert_clean(simulation);
+    }
 }
 
 #[test]

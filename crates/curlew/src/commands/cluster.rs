@@ -69,6 +69,10 @@ pub struct UpArguments {
     /// Let every member void its payments within the void window, likewise
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     voidable: Option<bool>,
+    /// A table with which every gateway maps the agents of ISO 20022 messages to members. The cluster keeps
+    /// the path, and a gateway reads the file at its start
+    #[arg(long, value_name = "FILE")]
+    member_codes: Option<PathBuf>,
     #[command(flatten)]
     policy: PolicyArguments,
     #[command(flatten)]
@@ -157,6 +161,8 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
         update.apply_to_synthetic_policy(topology.member_count)?;
     }
     arguments.schedule.override_parameters(Parameters::default())?;
+    arguments.member_codes.as_ref().map(curlew_formats::read_member_codes).transpose()?;
+    let member_codes_file = arguments.member_codes.as_ref().map(std::path::absolute).transpose()?;
     let cluster = LocalCluster::open_or_create(directory, topology).await?;
     let actual = Topology::from(&cluster);
     ensure!(
@@ -168,7 +174,8 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
         cluster.set_round_trip_ms(round_trip_ms).await?;
     }
     let UpArguments { size_class, void_if_failed, voidable, .. } = *arguments;
-    let settings = crate::cluster::GatewaySettings { size_class, void_if_failed, voidable };
+    let settings =
+        crate::cluster::GatewaySettings { size_class, void_if_failed, voidable, member_codes_file };
     if settings != Default::default() {
         cluster.set_gateway_settings(settings).await?;
     }

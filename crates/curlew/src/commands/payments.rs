@@ -8,8 +8,8 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
 use curlew_formats::{
-    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN,
-    format_former_fields, is_balance_file,
+    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, ORIGINAL_ID_COLUMN, PAYMENT_COLUMNS,
+    REFERENCES_COLUMN, format_former_fields, is_balance_file,
 };
 use curlew_rules::{PaymentRecord, format_amount};
 
@@ -167,8 +167,11 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
         return print_balances(&file, days, format);
     }
     ensure!(days.is_none(), "--date applies to balances, and {} has none", file.path().display());
-    let [has_references, has_address_words] = [false; 2].map(AtomicBool::new);
+    let [has_returns, has_references, has_address_words] = [false; 3].map(AtomicBool::new);
     let summary = file.check_rows(|record, _| {
+        if record.original_payment_id.is_some() {
+            has_returns.store(true, Ordering::Relaxed);
+        }
         if !record.message_references.is_empty() {
             has_references.store(true, Ordering::Relaxed);
         }
@@ -182,6 +185,7 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
     // JSON is a body for the API, which has no former fields.
     let has_former_fields = summary.needs_former_fields && format != Format::Json;
     let selection = [
+        has_returns.into_inner(),
         has_references.into_inner() || has_former_fields,
         has_address_words.into_inner(),
         has_former_fields,
@@ -210,10 +214,10 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
 }
 
 /// The columns that a converted file has only if a payment needs them.
-const CONVERSION_COLUMNS: [&str; 3] =
-    [REFERENCES_COLUMN, ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN];
+const CONVERSION_COLUMNS: [&str; 4] =
+    [ORIGINAL_ID_COLUMN, REFERENCES_COLUMN, ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN];
 
-fn select_items<T>(items: [T; 3], selection: [bool; 3]) -> impl Iterator<Item = T> {
+fn select_items<T>(items: [T; 4], selection: [bool; 4]) -> impl Iterator<Item = T> {
     items.into_iter().zip(selection).filter_map(|(item, is_selected)| is_selected.then_some(item))
 }
 
@@ -222,7 +226,7 @@ pub fn write_payment_row(
     writer: &mut RowWriter,
     record: &PaymentRecord,
     former_fields: &str,
-    selection: [bool; 3],
+    selection: [bool; 4],
 ) -> std::io::Result<()> {
     let cells = [
         record.payment_id.as_str().into(),
@@ -242,6 +246,7 @@ pub fn write_payment_row(
         Cell::List(&record.address_lines),
     ];
     let conversion_cells = [
+        record.original_payment_id.as_deref().into(),
         record.message_references.as_str().into(),
         Cell::List(&record.address_words),
         former_fields.into(),

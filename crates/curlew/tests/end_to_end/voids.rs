@@ -5,9 +5,9 @@ use serde_json::{Value, json};
 use crate::harness::disks::prune_blocks;
 use crate::harness::{TestCluster, select_columns, wait_until};
 
-const DATE: &str = "2027-01-08";
+pub const DATE: &str = "2027-01-08";
 
-fn start_cluster(options: &str) -> TestCluster {
+pub fn start_cluster(options: &str) -> TestCluster {
     let cluster = TestCluster::create();
     let limits = "member,counterparty,currency,transaction_limit,daily_limit\n*,*,EUR,100,150\n";
     cluster.write_file("limits.csv", limits);
@@ -19,7 +19,7 @@ fn start_cluster(options: &str) -> TestCluster {
 }
 
 /// Writes payments, each given as `ID,MEMBER,COUNTERPARTY,CREDITOR,AMOUNT`.
-fn write_payments(cluster: &TestCluster, name: &str, rows: &[&str]) {
+pub fn write_payments(cluster: &TestCluster, name: &str, rows: &[&str]) {
     let rows = Vec::from_iter(rows.iter().map(|row| {
         let [id, member, counterparty, creditor, amount] = Vec::from_iter(row.split(','))[..]
         else {
@@ -30,11 +30,11 @@ fn write_payments(cluster: &TestCluster, name: &str, rows: &[&str]) {
     cluster.write_payments(name, &rows);
 }
 
-fn run_and_select(cluster: &TestCluster, arguments: &str, columns: &[&str]) -> Value {
+pub fn run_and_select(cluster: &TestCluster, arguments: &str, columns: &[&str]) -> Value {
     json!(select_columns(&cluster.run_command(arguments).expect_rows(), columns))
 }
 
-fn close_day(cluster: &TestCluster, closing_balances: [i32; 3]) -> Value {
+pub fn close_day(cluster: &TestCluster, closing_balances: [i32; 3]) -> Value {
     let rows =
         (1..).zip(closing_balances).map(|(index, it)| format!("m0{index},EUR,{DATE},0,{it}"));
     cluster.write_balances("balances.csv", &Vec::from_iter(rows));

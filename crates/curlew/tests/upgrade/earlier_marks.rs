@@ -4,7 +4,9 @@ use curlew::cluster::PortReservation;
 use serde_json::json;
 
 use crate::fixture::extract_cluster_from;
-use crate::harness::{PAYMENT_HEADER, TestCluster, format_pacs008, select_columns, wait_until};
+use crate::harness::{
+    PAYMENT_HEADER, TIMEOUT, TestCluster, format_pacs008, select_columns, wait_until,
+};
 
 const DIRECTORY: &str = "fixture/../0.2.0/former-ids";
 
@@ -97,4 +99,25 @@ fn transaction_keeps_the_id_of_its_message_and_a_possible_resend_is_marked() {
             json!([["accepted", is_marked]])
         );
     }
+}
+
+#[test]
+fn api_accepts_no_message_again_that_an_earlier_release_submitted_under_another_id() {
+    let (cluster, _ports) = start_cluster();
+    cluster
+        .run_command(&format!("cluster up --member-codes {DIRECTORY}/members.csv"))
+        .expect_success();
+    let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), cluster.create_client("m01"));
+    let submit_text = |text: String| {
+        runtime.block_on(client.submit_messages(text, Default::default(), TIMEOUT)).unwrap()
+    };
+    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
+    let uetr = "E-3</EndToEndId><UETR>174c245f-2682-4291-ad67-2a41e530cd21</UETR>";
+    let text = text.replace("E-3</EndToEndId>", uetr);
+    let results = submit_text(text.clone());
+    assert!(results.iter().all(|it| it.state.is_rejection()), "{results:?}");
+    let problem = results[2].problem.as_ref().unwrap();
+    assert!(problem.status == 409 && problem.detail.contains("M-3/E-3"), "{problem:?}");
+    assert_eq!(cluster.run_command("verdicts").expect_rows().len(), 4);
+    assert!(submit_text(text.replace("M-3", "M-4"))[2].state.get_position().is_some());
 }

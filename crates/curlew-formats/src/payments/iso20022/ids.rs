@@ -22,6 +22,7 @@ pub(super) const MAX_REFERENCES_LENGTH: usize = 256;
 /// The hexadecimal digits of the hash that replaces the end of an id that is too long.
 const HASH_DIGIT_COUNT: usize = 32;
 
+#[derive(Default)]
 pub(super) struct TransactionIds {
     pub(super) payment_id: String,
     /// The id that releases up to 0.2.0 derived, unless it was too long.
@@ -70,31 +71,17 @@ impl PaymentIds {
             (&self.message_id, get_required(transaction, "PmtId/EndToEndId")?.text());
         let count = self.counts_by_reference.entry(hash_text(reference)).or_insert(0);
         *count += 1;
-        let suffix = if *count == 1 { String::new() } else { format!("//{count}") };
         let former_id = format!(
-            "{}/{}{suffix}",
+            "{}/{}{}",
             former_roots[0].get_text("MsgId"),
-            former_roots[1].get_text("PmtId/EndToEndId")
+            former_roots[1].get_text("PmtId/EndToEndId"),
+            format_suffix(*count)
         );
-
-        let own_references @ [.., uetr] =
+        let own_references =
             ["PmtId/InstrId", "PmtId/TxId", "PmtId/UETR"].map(|path| transaction.get_text(path));
-        // The first `/` ends the `MsgId`, and the last `//` starts the suffix.
-        let mut payment_id =
-            format!("{}/{}", escape_separator(message_id, "/"), escape_separator(reference, "//"));
-        // A `MsgId` without a serial number or a time may be a constant of the sending program.
-        let may_be_constant = !message_id.contains(|digit| ('1'..='9').contains(&digit));
-        if is_absent(message_id) || (may_be_constant && is_absent(reference)) {
-            let message_references = self.message_references.iter().filter(|_| uetr.is_empty());
-            let references =
-                own_references.into_iter().chain(message_references.map(String::as_str));
-            payment_id += &format!("//{count}/{}", join_references(references));
-        } else {
-            payment_id += &suffix;
-        }
-        if payment_id != format!("{message_id}/{reference}{suffix}") {
-            payment_id = shorten_text(payment_id, MAX_PAYMENT_ID_LENGTH);
-        }
+        let message_references = self.message_references.each_ref().map(String::as_str);
+        let payment_id =
+            format_id(message_id, message_references, reference, own_references, *count);
         let references = join_references([message_id.as_str()].into_iter().chain(own_references));
         Ok(TransactionIds {
             payment_id,
@@ -102,6 +89,38 @@ impl PaymentIds {
             references: shorten_text(references, MAX_REFERENCES_LENGTH),
         })
     }
+}
+
+/// Returns the id of the transaction number `count` among those of a message with the `EndToEndId` `reference`.
+/// `message_references` are `BizMsgIdr` and `CreDtTm`, and `own_references` are `InstrId`, `TxId` and `UETR`.
+pub(super) fn format_id(
+    message_id: &str,
+    message_references: [&str; 2],
+    reference: &str,
+    own_references @ [.., uetr]: [&str; 3],
+    count: u32,
+) -> String {
+    let suffix = format_suffix(count);
+    // The first `/` ends the `MsgId`, and the last `//` starts the suffix.
+    let mut payment_id =
+        format!("{}/{}", escape_separator(message_id, "/"), escape_separator(reference, "//"));
+    // A `MsgId` without a serial number or a time may be a constant of the sending program.
+    let may_be_constant = !message_id.contains(|digit| ('1'..='9').contains(&digit));
+    if is_absent(message_id) || (may_be_constant && is_absent(reference)) {
+        let message_references = message_references.into_iter().filter(|_| uetr.is_empty());
+        let references = own_references.into_iter().chain(message_references);
+        payment_id += &format!("//{count}/{}", join_references(references));
+    } else {
+        payment_id += &suffix;
+    }
+    match payment_id == format!("{message_id}/{reference}{suffix}") {
+        true => payment_id,
+        false => shorten_text(payment_id, MAX_PAYMENT_ID_LENGTH),
+    }
+}
+
+fn format_suffix(count: u32) -> String {
+    if count == 1 { String::new() } else { format!("//{count}") }
 }
 
 /// Replaces the end of `text` with a hash if it has more than `max_length` characters.
@@ -113,7 +132,7 @@ pub(super) fn shorten_text(text: String, max_length: usize) -> String {
     format!("{start}{:0HASH_DIGIT_COUNT$x}", u128::from_be_bytes(hash_text(&text)))
 }
 
-fn is_absent(reference: &str) -> bool {
+pub(super) fn is_absent(reference: &str) -> bool {
     let letters = reference.replace(|character: char| !character.is_alphanumeric(), "");
     is_placeholder(reference)
         || letters.bytes().all(|byte| byte == b'0')
@@ -121,7 +140,7 @@ fn is_absent(reference: &str) -> bool {
 }
 
 /// Joins the `references` that are not empty by `/`.
-fn join_references<'a>(references: impl IntoIterator<Item = &'a str>) -> String {
+pub(super) fn join_references<'a>(references: impl IntoIterator<Item = &'a str>) -> String {
     let references = references.into_iter().filter(|text| !text.is_empty());
     Vec::from_iter(references.map(|text| escape_separator(text, "/"))).join("/")
 }
@@ -133,6 +152,6 @@ fn escape_separator(text: &str, separator: &str) -> String {
     text.replace(separator, &"%2F".repeat(separator.len()))
 }
 
-fn hash_text(text: &str) -> [u8; 16] {
+pub(super) fn hash_text(text: &str) -> [u8; 16] {
     *Digest::compute("curlew/payment-id", text).0.first_chunk().expect("a digest has 32 bytes")
 }

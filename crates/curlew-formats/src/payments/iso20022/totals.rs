@@ -14,6 +14,8 @@ const FINEST_CURRENCY: Currency = Currency(*b"CLF");
 
 #[derive(Default)]
 pub(super) struct Totals {
+    /// The element with the amount of a transaction. The header's total has the prefix `Ttl`.
+    pub(super) amount_name: &'static str,
     pub(super) transaction_count: usize,
     sum: u128,
     currencies: BTreeSet<Currency>,
@@ -21,6 +23,10 @@ pub(super) struct Totals {
 }
 
 impl Totals {
+    pub(super) fn new(amount_name: &'static str) -> Self {
+        Self { amount_name, ..Self::default() }
+    }
+
     pub(super) fn add_transaction(
         &mut self,
         amount: u64,
@@ -35,7 +41,7 @@ impl Totals {
 
     /// Reports every mismatch in one error.
     pub(super) fn check_header(&self, header: &Element) -> Result<(), InputError> {
-        let mut mismatches = Vec::new();
+        let (mut mismatches, name) = (Vec::new(), self.amount_name);
         let stated_count: usize = (get_required(header, "NbOfTxs")?.text().parse())
             .map_err(|_| header.build_error("NbOfTxs", "is not a whole number"))?;
         if stated_count != self.transaction_count {
@@ -46,16 +52,14 @@ impl Totals {
         if let Some(control_sum) = header.find("CtrlSum")
             && parse_amount(control_sum.text(), FINEST_CURRENCY).map(u128::from) != Ok(self.sum)
         {
-            mismatches.push("CtrlSum differs from the sum of IntrBkSttlmAmt".to_owned());
+            mismatches.push(format!("CtrlSum differs from the sum of {name}"));
         }
-        if let Some(total) = header.find("TtlIntrBkSttlmAmt") {
+        if let Some(total) = header.find(&format!("Ttl{name}")) {
             let (amount, currency) = parse_amount_element(total)?;
             if self.currencies.iter().any(|&other| other != currency) {
-                mismatches
-                    .push("TtlIntrBkSttlmAmt and a transaction differ in currency".to_owned());
+                mismatches.push(format!("Ttl{name} and a transaction differ in currency"));
             } else if convert_to_finest_scale(amount, currency) != self.sum {
-                mismatches
-                    .push("TtlIntrBkSttlmAmt differs from the sum of IntrBkSttlmAmt".to_owned());
+                mismatches.push(format!("Ttl{name} differs from the sum of {name}"));
             }
         }
         if let Some(date) = header.find("IntrBkSttlmDt").map(parse_date_element).transpose()?

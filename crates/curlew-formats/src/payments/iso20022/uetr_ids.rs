@@ -19,11 +19,9 @@ pub(super) struct UetrIds {
 
 impl UetrIds {
     pub(super) fn new(message: &Element, header: &Element) -> Self {
-        let message_type = match (message.name.as_str(), header.get_text("SttlmInf/SttlmMtd")) {
-            ("FIToFICstmrCdtTrf", _) => "pacs.008",
-            (_, "COVE") => "pacs.009.adv",
-            _ => "pacs.009",
-        };
+        let is_customer_transfer = message.name == "FIToFICstmrCdtTrf";
+        let message_type =
+            select_message_type(is_customer_transfer, header.get_text("SttlmInf/SttlmMtd"));
         Self { message_type, counts_by_uetr: HashMap::new() }
     }
 
@@ -47,8 +45,20 @@ impl UetrIds {
     }
 }
 
+/// Returns the prefix of the id of a transfer with `settlement_method`.
+pub(super) fn select_message_type(
+    is_customer_transfer: bool,
+    settlement_method: &str,
+) -> &'static str {
+    match (is_customer_transfer, settlement_method) {
+        (true, _) => "pacs.008",
+        (_, "COVE") => "pacs.009.adv",
+        _ => "pacs.009",
+    }
+}
+
 /// Parses a UUID in any letter case, with or without its punctuation.
-fn parse_uetr(text: &str) -> Option<u128> {
+pub(super) fn parse_uetr(text: &str) -> Option<u128> {
     let digits = text.trim_start_matches("urn:uuid:").replace(['-', '{', '}', ' '], "");
     let is_uuid = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     u128::from_str_radix(&digits, 16).ok().filter(|uetr| is_uuid && !PLACEHOLDERS.contains(uetr))

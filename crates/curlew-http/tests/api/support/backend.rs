@@ -41,6 +41,8 @@ pub struct State {
     pub is_day_open: bool,
     /// The payment count of every call of `submit_payments`.
     pub request_lengths: Vec<usize>,
+    /// The number of calls of `check_references`.
+    pub reference_check_count: usize,
     /// The argument of every call of `check_recency`.
     pub recency_queries: Vec<curlew_http::RecencyQuery>,
     entries: Vec<Entry>,

@@ -66,6 +66,15 @@ impl GatewayBackend for TestBackend {
         self.changes.subscribe()
     }
 
+    async fn check_references(
+        &self,
+        payments: &[NewPayment],
+    ) -> Result<Vec<(usize, BackendError)>, BackendError> {
+        self.lock_state().reference_check_count += 1;
+        let returns = payments.iter().enumerate().filter(|it| it.1.original_payment_id.is_some());
+        Ok(returns.map(|it| (it.0, curlew_http::ReturnFault::UnknownOriginal.into())).collect())
+    }
+
     async fn submit_payments(
         &self,
         payments: Vec<NewPayment>,
@@ -131,7 +140,15 @@ impl GatewayBackend for TestBackend {
         let payments = parts.map(|payment| {
             let payment_id =
                 format!("{:?}", (payment.currency, payment.settlement_date, payment.kind));
-            NewPayment { payment_id, payment, address_lines: Vec::new(), error: None }
+            let (address_lines, original_payment_id, former_ids, error) = Default::default();
+            NewPayment {
+                payment_id,
+                payment,
+                address_lines,
+                original_payment_id,
+                former_ids,
+                error,
+            }
         });
         Ok((
             vec![Default::default(); statements.len()],

@@ -69,6 +69,38 @@ pub(in crate::gateway) async fn find_possible_resends(
     backend.read_index(select_indices).await
 }
 
+/// Returns the index and the error of each of `payments` that may count already under one of its
+/// [`NewPayment::former_ids`]: that has an attempt of its date, which is not refused.
+pub(in crate::gateway) async fn find_former_ids(
+    backend: &Backend,
+    payments: &[NewPayment],
+) -> Result<Vec<(usize, BackendError)>, BackendError> {
+    let network = backend.driver.get_network();
+    if network.get_first_position(ProtocolVersion::V4) == Some(0) {
+        return Ok(Vec::new());
+    }
+    let candidates = Vec::from_iter(payments.iter().enumerate().flat_map(|(index, new)| {
+        new.former_ids.iter().map(move |id| (index, id.clone(), new.payment.settlement_date))
+    }));
+    if candidates.is_empty() {
+        return Ok(Vec::new());
+    }
+    let keys = backend.keys.clone();
+    let select_known = move |store: &Index| {
+        let mut errors = Vec::new();
+        for (index, id, date) in candidates {
+            let row = store.get_payment(curlew_gateway::derive_id_tag(&network, &keys, &id))?;
+            let Some(row) = row.filter(|row| row.settlement_date == date) else { continue };
+            let state = store.get_batch(row.position)?.map(|it| it.get_state(row.position));
+            if state.and_then(|it| it.get_refusal_reason()).is_none() {
+                errors.push((index, BackendError::FormerId(id)));
+            }
+        }
+        Ok(errors)
+    };
+    backend.read_index(select_known).await
+}
+
 /// Marks the `possible_resends` of `submission`, and its repetitions of payments of releases up to 0.2.0.
 pub(in crate::gateway) fn mark_results(
     backend: &Backend,

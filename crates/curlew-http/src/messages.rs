@@ -1,0 +1,57 @@
+//! The payments of a body of ISO 20022 messages, as the reader of payment files gives them.
+
+use curlew_api::{MAX_PAYMENT_COUNT, MAX_TRANSACTION_BYTES, PaymentRecord, Problem, ProblemKind};
+use curlew_formats::{InputError, PaymentOptions, read_payment_messages};
+
+use crate::ApiConfig;
+use crate::body::{PaymentBody, XmlBody};
+use crate::error::ApiError;
+use crate::parsing::{RecordList, parse_independent_records};
+
+/// A transaction, and the other ids that earlier releases derived for it.
+pub(crate) type Transaction = (PaymentRecord, Vec<String>);
+
+/// Returns all transactions of `body`, or fails as a whole: the totals at its end can refute any of them.
+pub(crate) fn parse_messages(
+    config: &ApiConfig,
+    body: &XmlBody,
+) -> Result<Vec<Transaction>, ApiError> {
+    let options = PaymentOptions { member_codes: config.member_codes.clone() };
+    let mut reader = read_payment_messages(&body.bytes[..], options, MAX_TRANSACTION_BYTES)?;
+    let mut transactions = Vec::new();
+    while let Some(((_, record), origin)) = reader.read_with_origin().transpose()? {
+        if transactions.len() == MAX_PAYMENT_COUNT {
+            let detail = format!(
+                "the messages have over {MAX_PAYMENT_COUNT} transactions; `curlew submit` takes larger files"
+            );
+            return Err(ApiError::new(ProblemKind::TooLarge, detail));
+        }
+        let mut former_ids =
+            Vec::from_iter(origin.former_records.into_iter().map(|it| it.payment_id));
+        former_ids.retain(|id| *id != record.payment_id);
+        former_ids.dedup();
+        transactions.push((record, former_ids));
+    }
+    Ok(transactions)
+}
+
+/// Parses `body` for a request that submits nothing. Messages count as an array.
+pub(crate) fn parse_payment_records(
+    config: &ApiConfig,
+    body: &PaymentBody,
+) -> Result<RecordList<Result<PaymentRecord, ApiError>>, ApiError> {
+    match body {
+        PaymentBody::Json(body) => parse_independent_records(&body.text, "payment"),
+        PaymentBody::Xml(body) => {
+            let records = parse_messages(config, body)?.into_iter().map(|(record, _)| Ok(record));
+            Ok(RecordList { records: records.collect(), is_array: true })
+        }
+    }
+}
+
+impl From<InputError> for ApiError {
+    fn from(error: InputError) -> Self {
+        let problem = Problem::new(ProblemKind::MalformedRequest, error.to_string());
+        Problem { field: error.field().map(str::to_owned), ..problem }.into()
+    }
+}
