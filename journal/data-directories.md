@@ -51,3 +51,31 @@ The record therefore also has the start numbers that an earlier copy skipped, an
 original. A snapshot that equals its volume in all of these is the same disk to the auditor, and so is the volume afterwards: an old one.
 
 With real mounts the copy never runs. On one file system it does, and the volume is then refused unchanged. No timer or ledger state was added.
+
+## Snapshots, and a record that cannot be trusted
+
+That left K7: an equal block snapshot, and any copy with a read-only key directory. A snapshot of the whole machine is worse than both, since
+it rolls back the record with the data. Each local rule guesses whether the newer state still exists, and no file on the machine can know.
+
+| option | result |
+| --- | --- |
+| Require a writable key directory, and refuse every directory that lacks the latest start. | Begun and dropped. It refuses read-only secrets, and misses machine snapshots and snapshots of a running auditor. |
+| The ledger refuses every old disk until it is accepted. | Safe, but a truncated intake file, which looks the same, would need a command. |
+| The counter also numbers the starts, and the ledger refuses a disk that lacks the latest. | Four snapshots of running auditors still strand rows. |
+| **The ledger refuses an old disk while 2 other firms have unrepaired losses.** | Chosen. It asks whether the missing shares can be needed, which the ledger knows, and not whether they exist. |
+
+A row has 6 acknowledgements, so 4 of its shares stay on disks that the ledger treats as current. A refusal changes nothing on the ledger, so the hidden
+disk returns without a loss. Corruption whose repair has stranded rows counts as unrepaired: a stranded loss is withdrawn into that state, and the third disk
+would otherwise be admitted just when it is needed. The auditor exits and does not wait, so that the supervisor's restart is the only retry.
+
+The local record remains as an early refusal that saves a repair. It now refuses a directory with the recorded id and an older start, which made its lists of
+abandoned starts and final counters unnecessary. It is written after the ledger's answer, since a refused copy would otherwise displace the volume in it.
+
+The review on paper asked what a disk changes before its admission, which found a hole: an old vault beside a current intake log applied the events that it had missed,
+and its counter was then valid at the next start. A store without a counter now applies none until the ledger has answered. Other old disks still erase
+the generations that have moved, which no job can use.
+
+The counter is a number, so a copy from after the auditor's last ordered report is not refused. A late report or the comparison of share digests then shows what it lacks.
+Those shares stay on the other disk, and count as lost.
+
+No timer or ledger state was added. One finding, one event and the file `disk-refused` came, and two lists went.

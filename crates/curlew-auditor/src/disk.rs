@@ -15,6 +15,17 @@ use crate::Auditor;
 
 const RETRY_INTERVAL_MS: u64 = 1000;
 
+/// The ledger's answer to the counter that the store was opened with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCheck {
+    /// The auditor acknowledges nothing yet.
+    Pending,
+    /// The store has durably continued from the ledger's answer.
+    Passed,
+    /// The disk is old, and its missing shares may be needed. The process must end.
+    Refused,
+}
+
 #[derive(Default)]
 pub(crate) struct DiskReporter {
     /// The store's durable counter, or the default until the ledger has checked it. The ledger takes
@@ -23,6 +34,9 @@ pub(crate) struct DiskReporter {
     /// The counter of the start, until the ledger has checked it and the store has passed it. An
     /// acknowledgement before that would not tell this disk from a copy without the shares.
     start_counter: Option<DiskCounter>,
+    /// Whether the operator has stated that no later disk will return.
+    is_accepted: bool,
+    is_refused: bool,
     /// The finding that the ledger has yet to record.
     pending: Option<DiskFinding>,
     nonce: u64,
@@ -45,6 +59,12 @@ impl DiskReporter {
         !matches!(self.pending, Some(DiskFinding::Start(_)))
     }
 
+    /// A store whose vault is older than its intake log has the default counter. The missed events would
+    /// hide that, so a refused vault would pass the check at the next start.
+    pub(crate) fn may_update_vault(&self) -> bool {
+        self.pending != Some(DiskFinding::Start(DiskCounter::default()))
+    }
+
     pub(crate) fn may_acknowledge(&self) -> bool {
         self.start_counter.is_none()
     }
@@ -55,19 +75,33 @@ impl DiskReporter {
             (self.recorded, self.has_recorded_start) = (Some(report.finding.clone()), true);
         }
     }
+
+    pub(crate) fn handle_refusal(&mut self, report: &DiskReport) {
+        self.is_refused |= report.nonce == self.nonce && !self.is_checked();
+    }
 }
 
 impl Auditor {
     /// Has the ledger check the `counter` that the store was opened with. The store does not advance
-    /// it until then. `nonce` is random.
-    pub fn start_disk_check(&mut self, counter: DiskCounter, nonce: u64) {
+    /// it until then. `nonce` is random. The ledger can refuse an old disk unless it `is_accepted`.
+    pub fn start_disk_check(&mut self, counter: DiskCounter, is_accepted: bool, nonce: u64) {
         let pending = Some(DiskFinding::Start(counter));
         self.disk = DiskReporter {
             start_counter: Some(counter),
+            is_accepted,
             pending,
             nonce,
             ..DiskReporter::default()
         };
+    }
+
+    /// Returns the result of [`Self::start_disk_check`].
+    pub fn get_disk_check(&self) -> DiskCheck {
+        match self.disk.start_counter {
+            None => DiskCheck::Passed,
+            Some(_) if self.disk.is_refused => DiskCheck::Refused,
+            Some(_) => DiskCheck::Pending,
+        }
     }
 
     /// Returns what the store must have after the block with `holdings`, which was just applied.
@@ -121,7 +155,8 @@ impl Auditor {
     }
 
     pub(crate) fn send_disk_report(&mut self, now_ms: u64) {
-        let DiskReporter { pending: Some(finding), nonce, retry_due_ms, .. } = &mut self.disk
+        let DiskReporter { pending: Some(finding), nonce, retry_due_ms, is_accepted, .. } =
+            &mut self.disk
         else {
             return;
         };
@@ -131,7 +166,15 @@ impl Auditor {
             return;
         }
         *retry_due_ms = Some(now_ms + RETRY_INTERVAL_MS);
-        let (auditor, height, finding) = (self.id, self.height, finding.clone());
+        let finding = match *finding {
+            DiskFinding::Start(counter)
+                if *is_accepted && self.network.protocol().refuses_old_disks =>
+            {
+                DiskFinding::AcceptedStart(counter)
+            }
+            _ => finding.clone(),
+        };
+        let (auditor, height) = (self.id, self.height);
         let body = EntryBody::DiskReport(DiskReport { auditor, height, nonce: *nonce, finding });
         let entry = codec::encode(&body.sign(&self.network, &*self.keystore));
         self.submit_entry(now_ms, &entry);

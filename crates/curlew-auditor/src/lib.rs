@@ -50,6 +50,7 @@ use curlew_rules::MemberId;
 
 use self::arrivals::Arrivals;
 use self::batch::{TrackedBatch, is_group_complete};
+pub use self::disk::DiskCheck;
 use self::disk::DiskReporter;
 pub use self::job_queue::JobQueue;
 use self::maintenance::MaintenanceLink;
@@ -158,6 +159,8 @@ impl Auditor {
         self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             Err("the auditor is not synchronized with the ledger")
+        } else if !self.disk.may_acknowledge() {
+            Err("the ledger has yet to check the disk")
         } else if self.is_disk_stalled(now_ms) {
             Err("a write to data_directory is overdue")
         } else if self.is_suspended {

@@ -188,6 +188,9 @@ impl Auditor {
                 MaintenanceEvent::DiskRecorded(report) if report.auditor == self.id => {
                     self.disk.handle_event(report);
                 }
+                MaintenanceEvent::DiskRefused(report) if report.auditor == self.id => {
+                    self.disk.handle_refusal(report);
+                }
                 MaintenanceEvent::HoldingsListed(holdings) => {
                     holdings_check = self.create_holdings_check(holdings);
                 }

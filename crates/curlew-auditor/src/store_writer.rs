@@ -81,7 +81,10 @@ impl Auditor {
         let commands = std::mem::take(&mut self.store_commands);
         self.commit_timer.pending_put_count +=
             commands.iter().filter(|(_, command)| matches!(command, StoreCommand::Put(_))).count();
-        let blocks = std::mem::take(&mut self.maintenance.blocks);
+        let blocks = match self.disk.may_update_vault() {
+            true => std::mem::take(&mut self.maintenance.blocks),
+            false => Vec::new(),
+        };
         let staged_jobs = std::mem::take(&mut self.maintenance.staged_jobs);
         let recorded_finding = self.disk.recorded.take();
         let is_probe = std::mem::take(&mut self.delay_meter.is_probe_due);
@@ -177,7 +180,7 @@ impl<S: Store> StoreWriter<S> {
     fn apply_recorded_finding(&mut self, finding: DiskFinding) -> io::Result<()> {
         self.has_pending_finding = false;
         match finding {
-            DiskFinding::Start(counter) => {
+            DiskFinding::Start(counter) | DiskFinding::AcceptedStart(counter) => {
                 if counter != self.store.get_counter() {
                     error!(
                         "the disk is empty or an old copy; the ledger repairs all earlier shares"

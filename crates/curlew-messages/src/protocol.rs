@@ -158,6 +158,8 @@ define_protocol_config! {
     allows_repeated_roster_changes: bool = false, V3 => true;
     /// A lost disk or corruption is recorded at once, and counts only until its repair ends.
     records_losses_at_once: bool = false, V3 => true;
+    /// An old disk that its operator has not accepted is refused if its loss could strand a row.
+    refuses_old_disks: bool = false, V4 => true;
     /// The ledger counts each auditor's shares, and tracks the positions that have no row.
     tracks_holdings: bool = false, V3 => true;
     /// A drained leaver retires only on its own report that it holds no needed row.

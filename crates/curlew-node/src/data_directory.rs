@@ -14,10 +14,10 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use curlew_auditor::DiskCheck;
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
 use curlew_messages::Network;
-use curlew_messages::maintenance::DiskCounter;
 use tracing::warn;
 
 use crate::config::{FIRST_START_CONTENT, FIRST_START_FILE_NAME, NodeConfig, Role};
@@ -29,6 +29,8 @@ pub(crate) const OWNER_FILE_NAME: &str = "owner";
 const NUMBER_FILE_NAME: &str = "disk-number";
 /// Left by `accept-disk` until the node runs on the disk. It holds the number of starts before it.
 const ACCEPTANCE_FILE_NAME: &str = "disk-accepted";
+/// Left by an auditor whose disk the ledger has refused, because `accept-disk` does not ask the ledger.
+const REFUSAL_FILE_NAME: &str = "disk-refused";
 const NUMBER_PREFIX: &str = "curlew-disk-1 ";
 const FIRST_NUMBERED_DATA_VERSION: u32 = 4;
 /// Each role of every release has one of these paths in its data directory.
@@ -55,6 +57,7 @@ impl<'a> DataDirectory<'a> {
             let is_refused = !self.has_data()?
                 || self.is_acceptance_expired()?
                 || self.is_replaced()?
+                || self.get_path(REFUSAL_FILE_NAME).try_exists()?
                 || self.find_hiding_directory()?.is_some()
                 || self.find_empty_mount_point()?.is_some();
             if is_refused {
@@ -125,17 +128,31 @@ impl<'a> DataDirectory<'a> {
     }
 
     /// Like [`Self::record_use`] for an auditor, which must have opened its store, since an empty one is
-    /// refused from then on. Fails if the store's `counter` shows that the auditor has left the disk.
-    pub(crate) fn record_auditor_start(&self, counter: DiskCounter) -> anyhow::Result<()> {
-        let mut history = DirectoryHistory::load(self.config)?;
-        if !self.is_newly_accepted()? && history.detect_abandoned_store(counter)? {
-            // `accept-disk` opens no store, so it needs the record.
-            history.store()?;
-            self.refuse_replaced_disk()?;
+    /// refused from then on. Returns whether the disk is accepted, which lasts until the ledger knows.
+    pub(crate) fn begin_auditor_start(&self) -> io::Result<bool> {
+        let is_accepted = self.get_path(ACCEPTANCE_FILE_NAME).try_exists()?;
+        if !is_accepted {
+            self.record_use()?;
         }
-        history.mark_start(counter)?;
-        if let Err(error) = history.store() {
-            warn!(%error, "cannot record beside key_file which directories the auditor runs on");
+        Ok(is_accepted)
+    }
+
+    /// Records the ledger's `check`, before the auditor acknowledges a share. A refused disk does not enter
+    /// the history, so the auditor can return to the previous one.
+    pub(crate) fn finish_auditor_start(&self, check: DiskCheck) -> anyhow::Result<()> {
+        let refusal_path = self.get_path(REFUSAL_FILE_NAME);
+        if check == DiskCheck::Refused {
+            write_durably(&refusal_path, b"")?;
+            bail!(
+                "it is an earlier copy that lacks the auditor's latest shares, and other firms have \
+                 unrepaired losses, so payments may depend on those shares. Mount the volume that the \
+                 auditor last ran on, and delete no disk. If it is lost, {}",
+                self.format_remedy()
+            );
+        }
+        DirectoryHistory::load(self.config)?.record_start()?;
+        if refusal_path.try_exists()? {
+            LabeledDisk.remove_file(&refusal_path)?;
         }
         Ok(self.record_use()?)
     }

@@ -1,36 +1,35 @@
-//! Tells an old disk of an auditor from a directory that hides its latest shares.
+//! Recognizes a directory that probably hides an auditor's latest shares, so that a wrong mount costs no repair.
 //!
-//! Both lack the latest writes. On an old disk those are gone, so it is repaired. If they are still in
-//! another directory, the auditor would store shares in both, and lose those of whichever is hidden.
-//! Each start therefore writes its number into the directories, and records beside the key where they are.
+//! Each start writes its number into the directories, and records beside the key where they are. The record
+//! can be unwritable or as old as the data, so the ledger's check of the disk is what keeps rows safe.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
-use curlew_messages::maintenance::DiskCounter;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use crate::config::NodeConfig;
 
 /// The parts of `data_directory` that can be mount points.
 const DIRECTORIES: [&str; 4] = [".", "shares", "shares/intake", "shares/vault"];
-/// The one that holds the store's counter.
-const COUNTER_DIRECTORY: &str = "shares/intake";
+/// Those with the files of shares. A restore of files replaces them, even if it keeps their parents.
+const LEAF_DIRECTORIES: [&str; 2] = ["shares/intake", "shares/vault"];
 /// The number is in the name, so a backup that is copied over a directory leaves the latest one. The file is
 /// hidden, so it does not count as the data of a mount point.
 const START_FILE_PREFIX: &str = ".start-";
 const RECORD_PREFIX: &str = "curlew-directories-1 ";
-/// Bounds each list of the [`Record`].
+/// Bounds [`Record::former`].
 const MAX_FORMER_COUNT: usize = 64;
 
-/// Stays the same if a directory is renamed, mounted elsewhere or rolled back, and differs in a copy.
+/// Stays the same if a directory is renamed or mounted elsewhere, and in a snapshot of its block device.
+/// It differs in a copy of the files.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct DirectoryId {
     file_system: u64,
@@ -58,11 +57,6 @@ struct Record {
     current: BTreeMap<String, DirectoryId>,
     /// Those of earlier starts, the latest first.
     former: Vec<DirectoryId>,
-    /// The starts that a later one, on an earlier copy, does not descend from; the latest first. A clone
-    /// of a block device has the id of the original, so only these tell the two apart.
-    abandoned_starts: Vec<RangeInclusive<u64>>,
-    /// For each start, the counter of the store at the start that descends from it.
-    final_counters: BTreeMap<u64, DiskCounter>,
 }
 
 /// The directories that an auditor has run on.
@@ -89,11 +83,13 @@ impl<'a> DirectoryHistory<'a> {
             let path = self.data_directory.join(name);
             let Some(id) = DirectoryId::read(&path)? else { continue };
             let number = read_start_number(&path)?.unwrap_or(0);
+            // A snapshot has the ids of its volume, so nothing shows that it has overwritten that volume.
+            let may_be_snapshot = id == *latest && LEAF_DIRECTORIES.contains(&name.as_str());
             // The id of a file system can change at a reboot, so it counts only for an old directory.
             if number < self.record.start_number
-                && (id.file_system != latest.file_system
-                    || self.record.former.contains(&id)
-                    || self.record.abandoned_starts.iter().any(|it| it.contains(&number)))
+                && (may_be_snapshot
+                    || id.file_system != latest.file_system
+                    || self.record.former.contains(&id))
             {
                 return Ok(Some(path.components().collect()));
             }
@@ -101,57 +97,27 @@ impl<'a> DirectoryHistory<'a> {
         Ok(None)
     }
 
-    /// Marks the directories' start as abandoned if their store, with `counter`, has gone further than
-    /// the copy that the auditor continued on. Returns whether it has.
-    pub(crate) fn detect_abandoned_store(&mut self, counter: DiskCounter) -> io::Result<bool> {
-        let number = self.read_counter_start_number()?;
-        let is_abandoned = self.record.final_counters.get(&number).is_some_and(|&it| it < counter);
-        if is_abandoned {
-            self.record.abandoned_starts.insert(0, number..=number);
+    /// Writes the number of a new start into the directories, and then records them, so that a crash leaves
+    /// no directory behind the record.
+    pub(crate) fn record_start(&mut self) -> io::Result<()> {
+        let paths = DIRECTORIES.map(|name| (name, self.data_directory.join(name)));
+        let Record { start_number, current, former } = &mut self.record;
+        for (_, path) in &paths {
+            *start_number = read_start_number(path)?.unwrap_or(0).max(*start_number);
         }
-        Ok(is_abandoned)
-    }
-
-    /// Writes the number of a new start into the directories. Call [`Self::store`] afterwards, so that
-    /// a crash leaves no directory behind the record.
-    pub(crate) fn mark_start(&mut self, counter: DiskCounter) -> io::Result<()> {
-        let (numbers, counter_number) =
-            (self.list_start_numbers()?, self.read_counter_start_number()?);
-        let Record { start_number, current, former, abandoned_starts, final_counters } =
-            &mut self.record;
-        let previous = numbers.iter().copied().min().unwrap_or(0);
-        if previous < *start_number {
-            abandoned_starts.insert(0, previous + 1..=*start_number);
-            abandoned_starts.truncate(MAX_FORMER_COUNT);
-        }
-        final_counters.insert(counter_number, counter);
-        if final_counters.len() > MAX_FORMER_COUNT {
-            final_counters.pop_first();
-        }
-        *start_number = numbers.into_iter().fold(*start_number, u64::max).saturating_add(1);
+        *start_number = start_number.saturating_add(1);
         former.splice(..0, std::mem::take(current).into_values());
-        for name in DIRECTORIES {
-            let path = self.data_directory.join(name);
+        for (name, path) in paths {
             write_start_number(&path, *start_number)?;
             current.extend(DirectoryId::read(&path)?.map(|id| (name.to_owned(), id)));
         }
         former.retain(|id| !current.values().any(|it| it == id));
         former.truncate(MAX_FORMER_COUNT);
-        Ok(())
-    }
-
-    pub(crate) fn store(&self) -> io::Result<()> {
         let text = format!("{RECORD_PREFIX}{}", serde_json::to_string(&self.record)?);
-        write_durably(&self.record_path, encode_marker(&text).as_bytes())
-    }
-
-    fn read_counter_start_number(&self) -> io::Result<u64> {
-        Ok(read_start_number(&self.data_directory.join(COUNTER_DIRECTORY))?.unwrap_or(0))
-    }
-
-    fn list_start_numbers(&self) -> io::Result<Vec<u64>> {
-        let paths = DIRECTORIES.iter().map(|name| self.data_directory.join(name));
-        paths.filter_map(|path| read_start_number(&path).transpose()).collect()
+        if let Err(error) = write_durably(&self.record_path, encode_marker(&text).as_bytes()) {
+            warn!(%error, "cannot record beside key_file which directories the auditor runs on");
+        }
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use curlew_auditor::byzantine::FaultyAuditor;
-use curlew_auditor::{Auditor, JobQueue, StoreCommand, StoreRequest, StoreWriter};
+use curlew_auditor::{Auditor, DiskCheck, JobQueue, StoreCommand, StoreRequest, StoreWriter};
 use curlew_jobs::JobRunner;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::AuditorId;
@@ -19,7 +19,7 @@ use crate::maintenance::MEMORY_CANNOT_FAIL;
 use crate::scheduler::Input;
 use crate::store::{Disk, SimulatedStore};
 use crate::vault::ObservedVault;
-use crate::{DiskState, Invariant, PlantedBug, Simulation};
+use crate::{DiskState, Fault, FaultId, Invariant, PlantedBug, Simulation};
 
 pub(crate) struct AuditorNode {
     id: AuditorId,
@@ -47,6 +47,10 @@ pub(crate) struct AuditorNode {
     pub seen_rows: BTreeSet<(u64, u64)>,
     backup: SimulatedStore,
     is_backup_fixed: bool,
+    /// Whether the operator has accepted the disk, until the ledger has checked it.
+    is_disk_accepted: bool,
+    /// The outage that began when the ledger refused the disk.
+    refusal: Option<FaultId>,
     filter: Option<FaultyAuditor>,
 }
 
@@ -69,6 +73,8 @@ impl AuditorNode {
             seen_rows: BTreeSet::new(),
             backup: SimulatedStore::create_empty(id),
             is_backup_fixed: false,
+            is_disk_accepted: false,
+            refusal: None,
             filter: None,
         }
     }
@@ -92,7 +98,7 @@ impl AuditorNode {
             DiskState::Empty => SimulatedStore::create_empty(self.id),
         });
         if disk_state != DiskState::Current {
-            self.disk_loss_ms = Some(now_ms);
+            (self.disk_loss_ms, self.is_disk_accepted) = (Some(now_ms), true);
         }
     }
 
@@ -112,6 +118,23 @@ impl Simulation {
     pub fn back_up_disk(&mut self, id: AuditorId) {
         let node = &mut self.auditors[usize::from(id.0)];
         (node.backup, node.is_backup_fixed) = (node.writer.store().open_copy(), true);
+    }
+
+    /// Exchanges the disk of `id`, which is down, with that of [`Self::back_up_disk`].
+    pub fn swap_disks(&mut self, id: AuditorId) {
+        let node = self.record_file_loss(id);
+        let unmounted = node.writer.store().open_copy();
+        node.writer = StoreWriter::new(std::mem::replace(&mut node.backup, unmounted));
+    }
+
+    /// Lets `id` start without the operator's statement that every replacement of its disk otherwise has.
+    pub fn withdraw_disk_acceptance(&mut self, id: AuditorId) {
+        self.auditors[usize::from(id.0)].is_disk_accepted = false;
+    }
+
+    /// If `id` has exited because the ledger refused its disk, returns that outage once.
+    pub fn take_disk_refusal(&mut self, id: AuditorId) -> Option<FaultId> {
+        self.auditors[usize::from(id.0)].refusal.take()
     }
 
     /// Whether `id` runs and reports that it is ready.
@@ -142,6 +165,7 @@ impl Simulation {
         let (now_ms, height) = (self.now_ms(), self.blocks().len() as u64);
         let node = &mut self.auditors[usize::from(id.0)];
         (node.disk_loss_ms, node.loss_height) = (Some(now_ms), Some(height));
+        node.is_disk_accepted = true;
         node
     }
 
@@ -196,7 +220,8 @@ impl Simulation {
         let machine = Auditor::new(network.clone(), id, keystore, records);
         let machine = node.machine.insert(machine.expect("the auditor encoded its records"));
         if !self.config.has_bug(PlantedBug::UncheckedDisks) {
-            machine.start_disk_check(store.get_counter(), u64::from(incarnation) << 32);
+            let nonce = u64::from(incarnation) << 32;
+            machine.start_disk_check(store.get_counter(), node.is_disk_accepted, nonce);
         }
     }
 
@@ -235,6 +260,11 @@ impl Simulation {
         let node = &mut self.auditors[usize::from(id.0)];
         let machine = node.machine.as_mut().expect("only a running process gets input");
         machine.handle_timeout(now_ms);
+        match machine.get_disk_check() {
+            DiskCheck::Pending => {}
+            DiskCheck::Passed => node.is_disk_accepted = false,
+            DiskCheck::Refused => return self.stop_refused_auditor(id),
+        }
         let (mut frames, mut timeout_ms) = (machine.poll_frames(), machine.poll_timeout());
         if let Some(filter) = &node.filter {
             frames = filter.filter_frames(frames);
@@ -261,6 +291,15 @@ impl Simulation {
         // The writer needs no timer, because the auditor's own is more frequent.
         timeout_ms = timeout_ms.min(job_timeout_ms).min(self.route_frames(id, now_ms, frames));
         self.finish_round(NodeId::Auditor(id), Vec::new(), timeout_ms);
+    }
+
+    fn stop_refused_auditor(&mut self, id: AuditorId) {
+        if self.auditors[usize::from(id.0)].disk_loss_ms.is_none() {
+            let description = format!("the ledger refuses the intact disk of {id:?}");
+            self.report_violation(Invariant::JustifiedBlame, description);
+        }
+        let outage = self.begin_fault(Fault::Crash(vec![NodeId::Auditor(id)], DiskState::Current));
+        self.auditors[usize::from(id.0)].refusal = Some(outage);
     }
 
     /// Queues the auditor's request, and applies the queue unless a commit is in progress.

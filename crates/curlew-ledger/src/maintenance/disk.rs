@@ -5,6 +5,9 @@
 //! acknowledges nothing, until the ledger has compared its count with the greatest one reported. An
 //! honest restart therefore never shows a regression, and an old copy always does, however often it
 //! is restarted.
+//!
+//! The disk with the missing shares may still exist, behind a snapshot or a wrong mount. Running on the
+//! old one gives it up, so the ledger allows that only while every row has enough other holders.
 
 use std::collections::BTreeMap;
 
@@ -148,8 +151,10 @@ impl Disks {
     ) {
         let (auditor, now) = (report.auditor, context.now);
         let state = self.0.entry(auditor).or_default();
+        let refuses_old_disks = context.network.protocol().refuses_old_disks;
         let needs_repair = match report.finding {
-            DiskFinding::Start(counter) => {
+            DiskFinding::AcceptedStart(_) if !refuses_old_disks => return,
+            DiskFinding::Start(counter) | DiskFinding::AcceptedStart(counter) => {
                 counter.incarnation != state.counter.incarnation || counter < state.counter
             }
             DiskFinding::Corruption(_) => true,
@@ -163,18 +168,27 @@ impl Disks {
             return;
         }
         (state.height, state.due_ms) = (now.height, now.time_ms + MIN_INTERVAL_MS);
-        match &mut report.finding {
-            DiskFinding::Start(counter) => {
+        match report.finding {
+            DiskFinding::Start(_)
+                if needs_repair
+                    && refuses_old_disks
+                    && resharing.count_unrepaired_firms(context.network, Some(auditor))
+                        > MAX_LOST_FIRM_COUNT =>
+            {
+                return context.emit(MaintenanceEvent::DiskRefused(report));
+            }
+            DiskFinding::Start(mut counter) | DiskFinding::AcceptedStart(mut counter) => {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
                     resharing.record_disk_loss(context, auditor);
                     state.was_empty =
                         counter.count == 0 && context.network.protocol().records_losses_at_once;
-                    *counter = DiskCounter { incarnation: now.height, count: 0 };
+                    counter = DiskCounter { incarnation: now.height, count: 0 };
                 }
-                (state.counter, state.start) = (*counter, Some((now.height, counter.count)));
+                (state.counter, state.start) = (counter, Some((now.height, counter.count)));
+                report.finding = DiskFinding::Start(counter);
             }
-            DiskFinding::Corruption(positions) => {
+            DiskFinding::Corruption(ref positions) => {
                 resharing.record_corruption(auditor, positions.clone());
             }
         }

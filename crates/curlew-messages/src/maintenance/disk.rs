@@ -27,6 +27,9 @@ pub enum DiskFinding {
     /// Some of the auditor's rows at these positions are corrupt.
     #[serde(rename = "damage")]
     Corruption(Range<u64>),
+    /// Like `Start`, on a disk that the operator has accepted, so the ledger does not refuse it. Its event
+    /// has `Start`.
+    AcceptedStart(DiskCounter),
 }
 
 /// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`].

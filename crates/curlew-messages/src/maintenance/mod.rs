@@ -147,6 +147,8 @@ pub enum MaintenanceEvent {
     StatementsWrittenOff(Vec<StatementId>),
     /// The only step of a job that asks a drained leaver which rows it still holds.
     VaultQueried(JobId, Box<VaultQuery>),
+    /// The auditor must not run on the disk of this report, which lacks its latest shares.
+    DiskRefused(DiskReport),
 }
 
 impl MaintenanceEvent {

@@ -6,7 +6,7 @@ mod scrub_thread;
 mod store_thread;
 
 use anyhow::Context;
-use curlew_auditor::{Auditor, log_corruption};
+use curlew_auditor::{Auditor, DiskCheck, log_corruption};
 use curlew_crypto::Secret;
 use curlew_messages::NodeId;
 use curlew_relay::Router;
@@ -42,13 +42,14 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
     let disk = DataDirectory::new(&config.node, Role::Auditor);
-    disk.record_auditor_start(store.counter()).with_context(|| disk.describe_failure())?;
+    let is_accepted = disk.begin_auditor_start().with_context(|| disk.describe_failure())?;
     log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();
     let mut auditor = Auditor::new(network, id, keystore, recovery.open_items)?;
     let nonce = Secret::generate().expose().first_chunk().copied().map(u64::from_le_bytes);
-    auditor.start_disk_check(store.counter(), nonce.expect("a secret is longer than a nonce"));
+    let nonce = nonce.expect("a secret is longer than a nonce");
+    auditor.start_disk_check(store.counter(), is_accepted, nonce);
     configure_event_loop().build()?.block_on(async {
         tokio::select! {
             result = tokio::spawn(drive_auditor(config, identity, auditor, store)) => result?,
@@ -76,6 +77,7 @@ async fn drive_auditor(
         Router::new(identity.network.clone(), identity.node, identity.keystore.clone());
     let counter_store = start_counter_store(&config.node.data_directory, endpoint.clone(), None)?;
     let mut counters = AdviceCounters::new(counter_store);
+    let mut unchecked_disk = Some(DataDirectory::new(&config.node, Role::Auditor));
     let clock = Clock::start();
     loop {
         tokio::select! {
@@ -116,6 +118,10 @@ async fn drive_auditor(
         router.update_roster(now_ms, auditor.network());
         deliver_tunnel_events(now_ms, &mut router, &mut auditor);
         auditor.handle_timeout(now_ms);
+        let disk_check = auditor.get_disk_check();
+        if let Some(disk) = unchecked_disk.take_if(|_| disk_check != DiskCheck::Pending) {
+            disk.finish_auditor_start(disk_check).with_context(|| disk.describe_failure())?;
+        }
         roster.update_roster(auditor.network())?;
         maintenance.inputs.send_inputs(auditor.poll_job_inputs());
         if let Some(mut request) = auditor.poll_store_request() {

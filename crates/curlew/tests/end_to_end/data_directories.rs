@@ -187,58 +187,120 @@ fn auditor_refuses_the_copy_that_a_move_to_a_volume_has_left() {
     wait_for_holders(&cluster);
 }
 
-/// The content is exchanged in place, because a snapshot of a block device has the ids of the original.
+/// Exchanges the content in place, because a snapshot of a block device has the ids of the original.
+fn swap_block_devices(directory: &Path, unmounted: &Path) {
+    let previous = unmounted.with_extension("swap");
+    copy_directory(directory, &previous).unwrap();
+    list_files(directory).unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
+    copy_directory(unmounted, directory).unwrap();
+    fs::remove_dir_all(unmounted).unwrap();
+    fs::rename(previous, unmounted).unwrap();
+}
+
+fn create_live_snapshot(node: &Node, directory: &Path, snapshot: &Path) {
+    node.pid_file().send_signal(Signal::STOP).unwrap();
+    wait_until("the snapshot is complete", || copy_directory(directory, snapshot).ok());
+    node.pid_file().send_signal(Signal::CONT).unwrap();
+}
+
 #[test]
 fn auditor_runs_on_only_one_of_a_volume_and_its_snapshot() {
     let cluster = start_cluster();
     for (name, restarts_on_volume) in [("f01-a1", true), ("f02-a1", false)] {
         let node = cluster.open_cluster().get_node(name).unwrap().clone();
-        let directory = node.data_directory();
-        let [snapshot, volume] =
-            ["snapshot", "volume"].map(|it| cluster.get_path(format!("{it}-{name}")));
-        node.pid_file().send_signal(Signal::STOP).unwrap();
-        wait_until("the snapshot is complete", || copy_directory(&directory, &snapshot).ok());
-        node.pid_file().send_signal(Signal::CONT).unwrap();
+        let (directory, unmounted) = (node.data_directory(), cluster.get_path(name));
+        create_live_snapshot(&node, &directory, &unmounted);
         if restarts_on_volume {
             stop_node(&cluster, name);
             start_node(&cluster, &node, "").expect_success();
         } else {
             cluster.run_command("refresh --wait").expect_success();
         }
-        let start_on = |source: &Path| {
-            for path in list_files(&directory).unwrap() {
-                fs::remove_file(path).unwrap();
-            }
-            copy_directory(source, &directory).unwrap();
+        let start_on_other_device = || {
+            stop_node(&cluster, name);
+            swap_block_devices(&directory, &unmounted);
             start_node(&cluster, &node, "")
         };
-        stop_node(&cluster, name);
-        copy_directory(&directory, &volume).unwrap();
-        start_on(&snapshot).expect_success();
-        stop_node(&cluster, name);
-        check_earlier_copy_error(start_on(&volume));
+        if restarts_on_volume {
+            check_earlier_copy_error(start_on_other_device());
+            start_node(&cluster, &node, "--disk-lost").expect_success();
+            start_on_other_device().expect_error(&["was stated to be lost", "accept-disk"]);
+        } else {
+            start_on_other_device().expect_success();
+            check_earlier_copy_error(start_on_other_device());
+        }
         accept_disk(&cluster, &node).expect_success();
         start_node(&cluster, &node, "").expect_success();
         wait_for_holders(&cluster);
     }
 }
 
-/// The volume then looks like a backup that has overwritten the later files.
 #[test]
-#[should_panic(expected = "the auditor runs on both the snapshot and the volume")]
-fn known_issue_auditor_runs_on_only_one_of_a_volume_and_its_equal_snapshot() {
+fn auditor_runs_on_only_one_of_a_volume_and_its_equal_snapshot() {
     let cluster = start_cluster();
-    let node = stop_node(&cluster, "f01-a1");
-    let (directory, volume) = (node.data_directory(), cluster.get_path("volume"));
-    copy_directory(&directory, &volume).unwrap();
-    start_node(&cluster, &node, "").expect_success();
+    for (index, name) in ["", "shares", "shares/intake", "shares/vault"].into_iter().enumerate() {
+        let node = stop_node(&cluster, &format!("f0{}-a1", index + 1));
+        let (directory, volume) = (node.data_directory().join(name), cluster.get_path(&node.name));
+        copy_directory(&directory, &volume).unwrap();
+        start_node(&cluster, &node, "").expect_success();
+        cluster.run_command("refresh --wait").expect_success();
+        stop_node(&cluster, &node.name);
+        swap_block_devices(&directory, &volume);
+        check_earlier_copy_error(start_node(&cluster, &node, ""));
+        swap_block_devices(&directory, &volume);
+        start_node(&cluster, &node, "").expect_success();
+    }
+    wait_for_holders(&cluster);
+}
+
+/// Starts 4 of 7 auditors on snapshots from before a refresh, and returns the 2 that the ledger refuses.
+/// The snapshots include the files beside the key, which is like having no record there.
+fn start_four_auditors_on_machine_snapshots(cluster: &TestCluster) -> [Node; 2] {
+    cluster.generate_payments("payments.csv", PAYMENT_COUNT, "");
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    wait_for_holders(cluster);
+    let stop_nodes = || [1, 2, 3, 4].map(|firm| stop_node(cluster, &format!("f0{firm}-a1")));
+    for node in stop_nodes() {
+        copy_directory(&node.directory, &cluster.get_path(&node.name)).unwrap();
+    }
+    cluster.run_command("cluster up").expect_success();
     cluster.run_command("refresh --wait").expect_success();
-    stop_node(&cluster, &node.name);
-    list_files(&directory).unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
-    copy_directory(&volume, &directory).unwrap();
-    start_node(&cluster, &node, "");
-    let is_running = node.pid_file().read_pid().unwrap().is_some();
-    assert!(!is_running, "the auditor runs on both the snapshot and the volume");
+    let nodes = stop_nodes();
+    nodes
+        .iter()
+        .for_each(|node| swap_block_devices(&node.directory, &cluster.get_path(&node.name)));
+    let [first, second, refused @ ..] = nodes;
+    for node in [first, second] {
+        start_node(cluster, &node, "").expect_success();
+    }
+    for node in refused.iter().chain(&refused) {
+        start_node(cluster, node, "").expect_error(&["unrepaired losses", "accept-disk"]);
+    }
+    refused
+}
+
+#[test]
+fn four_auditors_on_snapshots_of_their_machines_lose_no_payment() {
+    let cluster = TestCluster::start(1);
+    for node in start_four_auditors_on_machine_snapshots(&cluster) {
+        swap_block_devices(&node.directory, &cluster.get_path(&node.name));
+        start_node(&cluster, &node, "").expect_success();
+    }
+    wait_for_holders(&cluster);
+}
+
+#[test]
+fn disk_that_the_ledger_has_refused_can_be_accepted_once() {
+    let cluster = TestCluster::start(1);
+    let [lost, returning] = start_four_auditors_on_machine_snapshots(&cluster);
+    accept_disk(&cluster, &lost).expect_success();
+    start_node(&cluster, &lost, "").expect_success();
+    accept_disk(&cluster, &lost).expect_error(&["is not lost"]);
+    // Only the data volume returns, so the refused start must have left no record against it.
+    let volume = cluster.get_path(&returning.name).join("data");
+    swap_block_devices(&returning.data_directory(), &volume);
+    start_node(&cluster, &returning, "").expect_success();
+    wait_for_holders(&cluster);
 }
 
 #[test]

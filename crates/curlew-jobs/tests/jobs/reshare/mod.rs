@@ -22,3 +22,4 @@ mod stranded_leavers;
 mod sums;
 mod support;
 mod tags;
+mod volume_swaps;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_crypto::THRESHOLD;
+use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignId, RepairMode};
 use serde::{Deserialize, Serialize};
@@ -95,14 +96,22 @@ impl Resharing {
     /// Call it before a loss leaves the record. A row that has lost 4 holders can have so few claims
     /// that its repair takes them for those of liars, or none at all.
     pub(super) fn record_unconfirmed_repairs(&mut self, context: &Context<'_>) {
-        let lost = Vec::from_iter(self.losses.iter().map(|(auditor, _)| auditor));
-        let corrupt =
-            self.list_corrupt().into_iter().chain(self.stranded_corruption.ranges.keys().copied());
         if context.network.protocol().retires_on_vault_report
-            && count_firms(context.network, lost.iter().copied().chain(corrupt)) >= THRESHOLD
+            && self.count_unrepaired_firms(context.network, None) >= THRESHOLD
         {
-            self.unconfirmed_repairs.extend(lost);
+            self.unconfirmed_repairs.extend(self.losses.iter().map(|(auditor, _)| auditor));
         }
+    }
+
+    /// Counts the firms whose shares a row can lack because of a loss or corruption, with that of `further`.
+    pub(crate) fn count_unrepaired_firms(
+        &self,
+        network: &Network,
+        further: Option<AuditorId>,
+    ) -> usize {
+        let lost = self.losses.iter().map(|(auditor, _)| auditor);
+        let stranded = self.stranded_corruption.ranges.keys().copied();
+        count_firms(network, lost.chain(self.list_corrupt()).chain(stranded).chain(further))
     }
 
     /// Replaces the undeclared loss of `auditor` with corruption at all positions, so that the shares that it
