@@ -42,7 +42,14 @@ for an eighth firm.
 
 The deleted rules stay in `compat` modules for the replay of version 3.
 
-## Open
+## Confirming a repair
 
-Of the seeds 900,000 to 900,149, one fails, in all three modes: in 900036 a leaver loses its disk among other losses, so its repair stays unconfirmed and it waits for `--lost`.
-Its test is scripted, since a change of the protocol redraws the seed. No row is lost. Either the ledger confirms such a repair later, or the simulator's operator must follow the remedy in the status. Neither is built.
+Of the seeds 900,000 to 900,149, one failed: a leaver lost its disk among other losses, so its repair stayed unconfirmed and it waited for `--lost` (K9). No row was lost.
+
+| option | result |
+| --- | --- |
+| The simulator's operator runs `--lost`. | It hides the wait, and a real operator cannot tell this case from a lost row. |
+| Every repair among 4 losses includes a census. | It slows the most urgent repairs, for a question that only a later leaver asks. |
+| **A census of all rows, only for such a leaver.** | Chosen. Six claims are 4 honest holders despite 2 liars, and the history excuses the positions without a row. |
+
+The census continues from its first short row, at the intervals of the leaver's query. One state of a leaver came, with its delay; no message did.

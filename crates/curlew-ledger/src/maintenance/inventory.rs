@@ -26,6 +26,8 @@ use super::round::count_firms;
 
 /// It bounds the cache to about 3 MB of a snapshot.
 const MAX_EMPTY_RANGE_COUNT: usize = 1 << 18;
+/// The most positions in a job that is only a census. A claim of all of them fits in an entry.
+pub(super) const MAX_CENSUS_LENGTH: u64 = 1 << 20;
 /// A census is large, so a task that has failed this often has one only in so many attempts.
 const CENSUS_PERIOD: u32 = 8;
 
@@ -65,6 +67,11 @@ impl Inventory {
     /// Whether `position` is known to have no row that a job must reach.
     pub(super) fn is_empty_position(&self, position: u64) -> bool {
         self.empty_positions.contains(&position)
+    }
+
+    /// Whether the history has answered every query about `range`.
+    pub(super) fn is_examined(&self, range: &Range<u64>) -> bool {
+        !self.unexamined.overlaps(range)
     }
 
     /// Finds the positions without a row among the first ones of `unexamined`.
@@ -135,7 +142,7 @@ impl Inventory {
             usize::from(counts[(position - range.start) as usize]) < THRESHOLD
                 && !self.empty_positions.contains(position)
         });
-        !self.unexamined.overlaps(&range)
+        self.is_examined(&range)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod compat;
 mod members;
+mod repair_check;
 mod retirement;
 
 use std::collections::BTreeMap;
@@ -13,12 +14,15 @@ use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::firm_counts::{check_removal, check_unforced_loss};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::CampaignId;
-use curlew_messages::maintenance::{AuditorChange, Departure, JobId, RetirementWait, VaultReport};
+use curlew_messages::maintenance::{
+    AuditorChange, Departure, JobId, PositionSet, RetirementWait, VaultReport,
+};
 use curlew_messages::roster::{RosterChange, RosterError, Status};
 use curlew_messages::upgrade::ProtocolChange;
 use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
+use self::repair_check::RepairCheck;
 use self::retirement::Retirement;
 use super::Context;
 use super::disk::Disks;
@@ -70,6 +74,18 @@ enum Leaver {
     /// Only in [`compat`].
     Stranded,
     Drained(Retirement),
+    /// It is drained, and has lost a disk whose repair is unconfirmed.
+    CheckingRepair(RepairCheck),
+}
+
+impl Leaver {
+    fn cancel_job(&mut self, context: &mut Context<'_>) {
+        match self {
+            Self::Drained(retirement) => retirement.cancel_query(context),
+            Self::CheckingRepair(check) => check.cancel_job(context),
+            Self::Draining(_) | Self::Erasing { .. } | Self::Stranded => {}
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -217,15 +233,14 @@ impl Membership {
         }
 
         let network = context.network;
-        for (_, leaver) in
+        for (_, mut leaver) in
             self.leavers.extract_if(.., |&id, _| !network.is_current(NodeId::Auditor(id)))
         {
-            if let Leaver::Drained(mut retirement) = leaver {
-                retirement.cancel_query(context);
-            }
+            leaver.cancel_job(context);
         }
         let mut retirements = Vec::new();
         for (&auditor, leaver) in &mut self.leavers {
+            let needs_check = resharing.has_unconfirmed_repair(auditor);
             match leaver {
                 _ if !network.protocol().retires_on_vault_report => {
                     let is_due = compat::advance_leaver(context, resharing, auditor, leaver);
@@ -236,12 +251,40 @@ impl Membership {
                 _ if !disks.has_record(auditor) => {
                     retirements.push(RosterChange::RetireAuditor(auditor));
                 }
-                Leaver::Drained(retirement) => retirement.advance(context, resharing, auditor),
-                _ => *leaver = Leaver::Drained(Retirement::default()),
+                Leaver::CheckingRepair(check) if needs_check => {
+                    if check.advance(context, resharing) {
+                        resharing.confirm_repair(auditor);
+                    }
+                }
+                Leaver::Drained(retirement) if !needs_check => {
+                    retirement.advance(context, resharing, auditor);
+                }
+                _ => {
+                    leaver.cancel_job(context);
+                    *leaver = match needs_check {
+                        true => Leaver::CheckingRepair(RepairCheck::new(context, resharing)),
+                        false => Leaver::Drained(Retirement::default()),
+                    };
+                }
             }
         }
         if !retirements.is_empty() {
             let _ = self.stage_changes(context, &retirements);
+        }
+    }
+
+    /// Passes the rows that `auditor` has `held` in a census to the check that started `job`, if any.
+    pub(super) fn apply_census_post(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        held: &PositionSet,
+    ) {
+        for leaver in self.leavers.values_mut() {
+            if let Leaver::CheckingRepair(check) = leaver {
+                check.apply_post(context, job, auditor, held);
+            }
         }
     }
 
@@ -271,6 +314,7 @@ impl Membership {
             self.leavers.iter().filter(|&(&id, _)| network.is_current(NodeId::Auditor(id)));
         Vec::from_iter(leavers.map(|(&auditor, leaver)| match leaver {
             Leaver::Drained(retirement) => (auditor, retirement.get_wait(resharing, auditor)),
+            Leaver::CheckingRepair(check) => (auditor, check.get_wait()),
             _ => (auditor, RetirementWait::Drain),
         }))
     }

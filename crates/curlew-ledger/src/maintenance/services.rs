@@ -52,6 +52,7 @@ impl Services {
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
             PostBody::Census(held) => {
                 context.inventory.apply_post(job, auditor, held.clone());
+                self.membership.apply_census_post(context, job, auditor, &held);
                 self.write_offs.apply_post(context, job, auditor, held);
             }
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),

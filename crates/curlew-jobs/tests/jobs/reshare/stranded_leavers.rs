@@ -18,6 +18,7 @@ use curlew_store::vault::{Change, Vault};
 use super::disks::restart_auditors;
 use crate::support::{
     TIMEOUT_MS, crash_auditors, decide_motion, erase_disks, run_until, start_with_payments,
+    submit_refused_payments,
 };
 
 const PAYMENT_COUNT: u64 = 5;
@@ -246,12 +247,14 @@ fn leaver_whose_lost_disk_is_fully_repaired_is_retired() {
     wait_for_retirement(simulation);
 }
 
-/// No row has all 4 lost disks among its holders, but the ledger does not know the committees.
-#[test]
-#[should_panic(expected = "Some(LostDisk)")]
-fn known_issue_leaver_that_lost_its_disk_among_other_losses_retires_unattended() {
+fn start_fourteen_firms() -> Simulation {
     let schedule = Schedule { checkpoint_interval_ms: NO_CHECKPOINTS_MS, ..Schedule::default() };
-    let simulation = &mut start_with_payments(Config { schedule, ..Config::new(0, 14) }, 12);
+    start_with_payments(Config { schedule, ..Config::new(0, 14) }, 12)
+}
+
+/// Erases the disks of [`LEAVER`] and 3 others, and waits for their repair. No row has all 4 among its
+/// holders, but the ledger does not know the committees.
+fn repair_four_losses(simulation: &mut Simulation) {
     let rows = simulation.list_rows();
     let is_repairable = |lost: &[AuditorId; 4]| {
         let holds = |position, id: &AuditorId| rows[position].iter().any(|it| it.0 == *id);
@@ -262,8 +265,52 @@ fn known_issue_leaver_that_lost_its_disk_among_other_losses_retires_unattended()
     let lost = sets.find_map(|ids| Some(ids.map(AuditorId)).filter(is_repairable)).unwrap();
     erase_disks(simulation, &lost);
     simulation.run_for(120_000);
-    assert!(simulation.list_rows().values().map(Vec::len).eq([7; 12]));
+    assert!(simulation.list_rows().values().map(Vec::len).eq(rows.keys().map(|_| 7)));
+}
+
+#[test]
+fn leaver_that_lost_its_disk_among_other_losses_retires_unattended() {
+    let simulation = &mut start_fourteen_firms();
+    repair_four_losses(simulation);
     simulation.change_auditors(0, &[LEAVER], Departure::Drain);
+    wait_for_retirement(simulation);
+}
+
+/// `auditor remove --wait` fails as soon as the status asks for the lost disk.
+#[test]
+fn check_of_a_repair_excuses_refused_positions_and_covers_the_totals() {
+    let simulation = &mut start_fourteen_firms();
+    submit_refused_payments(simulation);
+    repair_four_losses(simulation);
+    start_checkpoints(simulation);
+    simulation.run_for(20_000);
+    let height = simulation.blocks().len();
+    simulation.change_auditors(0, &[LEAVER], Departure::Drain);
+    assert!(run_until(simulation, TIMEOUT_MS, |it| {
+        assert_ne!(get_wait(it, LEAVER), Some(RetirementWait::LostDisk));
+        is_retired(it)
+    }));
+    let blocks = simulation.blocks()[height..].iter();
+    let mut events = blocks.flat_map(|it| it.certified.result.list_maintenance_events());
+    assert!(events.any(
+        |it| matches!(it, MaintenanceEvent::Census(_, census) if census.range.start >= TOTALS_START)
+    ));
+}
+
+#[test]
+fn check_of_a_repair_waits_until_each_row_shows_six_holders() {
+    let simulation = &mut start_fourteen_firms();
+    repair_four_losses(simulation);
+    let holders = simulation.list_rows().remove(&12).unwrap().into_iter().map(|it| it.0);
+    // The drain moves a row of the leaver, but replaces no other holder.
+    let silent = Vec::from_iter(holders.filter(|&id| id != LEAVER).take(2));
+    simulation.set_post_filter(move |post| {
+        !(matches!(post.body, PostBody::Census(_)) && silent.contains(&post.auditor))
+    });
+    simulation.change_auditors(0, &[LEAVER], Departure::Drain);
+    assert_leaver_stays(simulation);
+    assert_eq!(get_wait(simulation, LEAVER), Some(RetirementWait::LostDisk));
+    simulation.set_post_filter(|_| true);
     wait_for_retirement(simulation);
 }
 

@@ -19,6 +19,10 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 /// The most positions whose history one report has examined.
 const MAX_EXAMINED_COUNT: u64 = 1 << 20;
 
+pub(super) fn compute_query_interval_ms(failure_count: u32) -> u64 {
+    QUERY_INTERVAL_MS << failure_count.min(MAX_DOUBLING_COUNT)
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Retirement {
     /// The query that has no answer yet.
@@ -39,7 +43,7 @@ impl Retirement {
         leaver: AuditorId,
     ) {
         // A leaver that runs without its volume holds none of the rows on it.
-        let can_answer = !context.is_unresponsive(leaver) && !resharing.may_need_lost_disk(leaver);
+        let can_answer = !context.is_unresponsive(leaver) && !resharing.has_undeclared_loss(leaver);
         if !can_answer || self.job.is_some_and(|job| context.jobs.has_left(job, leaver)) {
             self.cancel_query(context);
             *self = Self::default();
@@ -49,7 +53,7 @@ impl Retirement {
         }
         self.cancel_query(context);
         let Some(job) = context.start_job(Access::Read, Vec::new()) else { return };
-        let interval_ms = QUERY_INTERVAL_MS << self.unanswered_count.min(MAX_DOUBLING_COUNT);
+        let interval_ms = compute_query_interval_ms(self.unanswered_count);
         (self.job, self.due_ms) = (Some(job), context.now.time_ms + interval_ms);
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         let ranges = [resharing.retained_start..context.next_position, resharing.totals.clone()]
@@ -105,7 +109,7 @@ impl Retirement {
     }
 
     pub(super) fn get_wait(&self, resharing: &Resharing, leaver: AuditorId) -> RetirementWait {
-        match resharing.may_need_lost_disk(leaver) {
+        match resharing.has_undeclared_loss(leaver) {
             true if resharing.has_pending_repair(leaver) => RetirementWait::Repair,
             true => RetirementWait::LostDisk,
             false => self.remaining.map_or(RetirementWait::Report, RetirementWait::Rows),

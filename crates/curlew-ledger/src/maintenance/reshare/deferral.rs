@@ -88,9 +88,14 @@ impl Resharing {
         self.losses.contains(auditor, 0) && !self.losses.is_permanent(auditor)
     }
 
-    /// Whether a disk that `auditor` has started without can have a share of a stranded row.
-    pub(crate) fn may_need_lost_disk(&self, auditor: AuditorId) -> bool {
-        self.has_undeclared_loss(auditor) || self.unconfirmed_repairs.contains(&auditor)
+    /// Whether the loss of `auditor` has left the record after a repair that can have missed a row.
+    pub(crate) fn has_unconfirmed_repair(&self, auditor: AuditorId) -> bool {
+        self.unconfirmed_repairs.contains(&auditor) && !self.has_undeclared_loss(auditor)
+    }
+
+    /// Records that no row needs a disk that `auditor` has lost.
+    pub(crate) fn confirm_repair(&mut self, auditor: AuditorId) {
+        self.unconfirmed_repairs.remove(&auditor);
     }
 
     /// Call it before a loss leaves the record. A row that has lost 4 holders can have so few claims

@@ -15,12 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::maintenance::checkpoint::Checkpoints;
 use crate::maintenance::driver::{JobDriver, JobHeader, JobProtocol, Transition};
+use crate::maintenance::inventory::MAX_CENSUS_LENGTH;
 use crate::maintenance::jobs::Access;
 use crate::maintenance::round::Round;
 use crate::maintenance::{Context, UndecidedTransaction};
-
-/// The most positions in one job. A claim of all of them fits in an entry.
-const MAX_JOB_LENGTH: u64 = 1 << 20;
 
 /// One job, whose only step collects the rows that each auditor holds.
 #[derive(Serialize, Deserialize)]
@@ -100,7 +98,7 @@ impl Census {
         previously_attended: &BTreeSet<u64>,
     ) -> bool {
         let Range { start, end } = self.remaining;
-        let range = start..end.min(start + MAX_JOB_LENGTH);
+        let range = start..end.min(start + MAX_CENSUS_LENGTH);
         if self.attempts.job_count() == 0 {
             self.start_job(context, CensusStart { range, losses: losses.clone() });
             return false;
