@@ -125,3 +125,15 @@ and the backlog was on the gateways' machine that lost 61%. By `perf`, gateways 
 
 `audit_delivery` has a p99 of over 300 ms on the median machine, which could be TCP's least retransmission timeout of 200 ms, or its slow start after an idle period.
 One machine emulates distance above TCP, so it cannot show either. The same 21 machines compare the kernel's defaults with other settings.
+
+It does not. These are runs of 20 s at 20,000/s with commit 3c16ebf2, in alternation and each on a new network. The hosts were quieter: in the two runs that were broken down, the median machine lost 1% of its time,
+and the worst 22 and 32%. No verdict was wrong or missing.
+
+| congestion control | slow start after idle | p50, ms | p99, ms | p99 of the first 7 or 8 s, ms |
+| --- | --- | --- | --- | --- |
+| BBR | yes | 309, 290, 316 | 466, 479, 445 | 2,554, 2,472, 2,292 |
+| CUBIC | yes | 301, 284 | 456, 480 | 2,460, 2,564 |
+| CUBIC | no | 293, 292, 294 | 430, 504, 529 | 2,204, 2,552, 2,159 |
+
+The first run had one retransmission timeout on all machines together. The MTU was 60,000 bytes, which makes the initial window large, so slow start could still matter at 1,500.
+The slowest machine was that of the busiest member's gateway, with a p99 of 576 and 640 ms against the median machine's 397 and 423. A cold start waits in that gateway's `queue`, for up to 1.5 s.
