@@ -67,7 +67,8 @@ A model that wrote none of them followed [the upgrade procedure](../docs/deploym
 | A voided payment's advice got a `final` receipt once it was relabelled as version 1, at a gateway that had started on an empty disk after the payment's blocks were pruned. | Fixed: the copy of commitments has the verdicts of final payments only. |
 | `curlew void` called a pacs.008 voided that 0.3.0 had accepted under another id, and that was in the totals. | Fixed for a payments file. A bare id of a UETR, as in the API, still names only itself. |
 | A ledger node that was down during the activation exited with a decoding error. | It says `upgrade required`. |
-| `protocol require` overlooks a stopped replica. `verify --require-final` accepts a voided payment. | Documented. |
+| `protocol require` overlooks a stopped replica. | Documented. |
+| `verify --require-final` accepts a voided payment. | Fixed. It also refuses a `voidable` certificate and a re-audit's, since either can be of a voided payment. |
 
 A restarted auditor was sometimes unready for 11 to 24 s, probably for the penalty of its missing acknowledgements. Voids during a rolling upgrade, and lying nodes, were not tried.
 

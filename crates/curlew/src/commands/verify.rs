@@ -15,7 +15,7 @@ use curlew_messages::certificate::{Claims, TransactionCertificate};
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_node::config::load_genesis;
-use curlew_rules::ObjectsOnly;
+use curlew_rules::{Finality, ObjectsOnly};
 use futures::TryStreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -62,7 +62,7 @@ pub struct VerifyArguments {
     /// The genesis of the network, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// Fail if a certificate is provisional, which is the default
+    /// Fail if a payment's certificate does not prove that its finality is `final`
     #[arg(long)]
     require_final: bool,
     /// Accept a provisional certificate, although 4 retired auditor keys could have forged it
@@ -79,8 +79,7 @@ struct Verification {
 
 pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
     let genesis = load_genesis(&arguments.genesis)?;
-    let verify =
-        |Document(document)| verify_certificate(document, &genesis, !arguments.allow_provisional);
+    let verify = |Document(document)| verify_certificate(document, &genesis, arguments);
     let chunks = match read_documents(&arguments.file, "certificate").await? {
         Documents::Many(chunks) => chunks,
         Documents::Single(document) => {
@@ -123,25 +122,50 @@ pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::
 fn verify_certificate(
     document: Value,
     genesis: &Genesis,
-    requires_final: bool,
+    arguments: &VerifyArguments,
 ) -> anyhow::Result<Value> {
     if document["claims"].get("checkpoint").is_some() {
         return Ok(json!(parse_certificate::<DailyCertificate>(document)?.verify(genesis)?));
     }
     if document["claims"].get("rule").is_some() {
+        ensure!(
+            !arguments.require_final,
+            "a re-audit's certificate does not prove its payment's finality, as `--require-final` \
+             requires; omit the option, or verify the certificate of the first audit"
+        );
         return Ok(json!(parse_certificate::<ReauditCertificate>(document)?.verify(genesis)?));
     }
     let certificate: TransactionCertificate = parse_certificate(document)?;
     let claims = certificate.verify(genesis)?;
     ensure!(
-        !(claims.provisional && requires_final),
+        !claims.provisional || arguments.allow_provisional,
         "{}; `--allow-provisional` accepts this one",
         super::certificate::describe_provisional(claims)
     );
     super::certificate::warn_if_provisional(claims);
+    if let Some(cause) = describe_finality(claims) {
+        ensure!(
+            !arguments.require_final,
+            "{cause}; `--require-final` expects the finality `final`"
+        );
+        print_notice!("warning: {cause}");
+    }
     let (_, terms, _) = certificate.get_commitment();
     let (settlement_date, currency) = (Some(terms.settlement_date), Some(terms.currency));
     Ok(json!(Claims { settlement_date, currency, ..claims.clone() }))
+}
+
+/// Returns why `claims` do not show a final payment. They can omit only the finality `final`.
+fn describe_finality(claims: &Claims) -> Option<String> {
+    let position = claims.position;
+    match claims.finality? {
+        Finality::Final => None,
+        Finality::Voided => Some(format!("the payment at position {position} is voided")),
+        Finality::Voidable => Some(format!(
+            "the payment at position {position} was voidable when the certificate was exported, and \
+             may be voided; `curlew certificate {position}` has its finality after the void window"
+        )),
+    }
 }
 
 fn parse_certificate<T: DeserializeOwned>(document: Value) -> anyhow::Result<T> {

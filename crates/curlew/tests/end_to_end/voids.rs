@@ -141,6 +141,51 @@ fn voided_payment_gets_no_receipt_from_an_advice_without_its_certificate() {
 }
 
 #[test]
+fn require_final_accepts_only_the_certificate_of_a_final_payment() {
+    let cluster = start_cluster("--voidable --void-window 30s");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,90", "b,m01,m02,C1,10"]);
+    let positions = run_and_select(&cluster, "submit p.csv --wait", &["position"]);
+    let (final_position, voided_position) = (&positions[0][0], &positions[1][0]);
+    cluster.write_file("v.csv", "member,payment_id\nm01,b\n");
+    assert_eq!(run_and_select(&cluster, "void v.csv", &["finality"]), json!([["voided"]]));
+    let export = |position| cluster.run_command(&format!("certificate {position}")).expect_json();
+    let verify = |certificate: &Value, option: &str| {
+        cluster.write_file("c.json", certificate.to_string());
+        let arguments = "verify c.json --genesis cluster/genesis.json --output json";
+        cluster.run_offline(&format!("{arguments} {option}"))
+    };
+    let voidable = wait_until("the ledger has the verdict", || {
+        Some(export(voided_position)).filter(|it| it["claims"]["provisional"] == false)
+    });
+    verify(&voidable, "--require-final").expect_error(&["was voidable", "void window"]);
+
+    let voided = wait_until("the window has ended", || {
+        Some(export(voided_position)).filter(|it| it["claims"]["finality"] == "voided")
+    });
+    verify(&voided, "--require-final").expect_error(&["is voided"]);
+    let execution = verify(&voided, "");
+    assert!(execution.stderr.contains("is voided"), "{}", execution.stderr);
+    assert_eq!(execution.expect_json()["finality"], "voided");
+    let mut without_claim = voided.clone();
+    without_claim["claims"].as_object_mut().unwrap().remove("finality");
+    verify(&without_claim, "--require-final").expect_error(&["claims"]);
+
+    let settled = wait_until("the payment is final", || {
+        Some(export(final_position)).filter(|it| it["claims"]["finality"] == "final")
+    });
+    assert_eq!(verify(&settled, "--require-final").expect_json()["finality"], "final");
+    verify(&json!([settled, voided]), "--require-final").expect_error(&["1 of 2"]);
+
+    cluster.write_file("list.txt", "LISTED1\nLISTED2\n");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    cluster.run_command("reaudit --rule sanctions --wait").expect_success();
+    let arguments = format!("reaudit --rule sanctions --certificate {voided_position}");
+    let reaudit = cluster.run_command(&arguments).expect_json();
+    assert_eq!(verify(&reaudit, "").expect_json()["stored_keys_only"], true);
+    verify(&reaudit, "--require-final").expect_error(&["does not prove its payment's finality"]);
+}
+
+#[test]
 fn bench_voids_its_fraction() {
     let cluster = TestCluster::create();
     let up = TestCluster::format_up_arguments(1);

@@ -148,7 +148,9 @@ fn check_certificates(cluster: &TestCluster, is_pruned: bool) {
     ] {
         cluster.write_file("new.json", cluster.run_command(&arguments).expect_success());
         for file in [&format!("fixture/certificates/{name}.json"), "new.json"] {
-            let option = if file == "new.json" { "--require-final" } else { "--allow-provisional" };
+            // A re-audit's certificate proves no finality.
+            let final_option = if name == "reaudit" { "" } else { "--require-final" };
+            let option = if file == "new.json" { final_option } else { "--allow-provisional" };
             let arguments =
                 format!("verify {file} {option} --genesis fixture/genesis.json --output json");
             let (name, mut claims) =
