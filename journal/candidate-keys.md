@@ -87,7 +87,13 @@ A pass is right for every reader only if all readings are stored, and whether th
 | A public mark or failure where keys were dropped | It shows a bit about the parties. |
 | A mark at the sender's gateway | Firms and verifiers of certificates do not see it, and it is lost with the index. |
 | A second array of keys, stored and not proved | The only complete one. It changes the record, its authenticators and resharing, and multiplies the cost of a re-audit. |
-| **`stored_keys_only` on every pass** | It states the claim and detects nothing more, so K1 stays open. It is a field of its own, since programs filter on the marks. |
+| **`stored_keys_only` on every pass** | It states the claim and detects nothing more, so the miss is a bound. It is a field of its own, since programs filter on the marks. |
+
+The second array is not complete either: to hide the parties it needs a fixed length, and a payment may have 1,024 candidates. Requiring only the capitalized words with
+the syntax of a BIC would find `Beta Bank XEVLFRPP`, refuse full payments by their family names, and leave the other misses. Neither was built.
+
+The scope was first only in JSON, so a saved table or CSV file showed a bare `pass`. It is now a last column everywhere. Another value in the verdict's
+own column would be harder to overlook, and would break every script that compares it with `pass`. Only the sender can know which payments lack a key, so `check` counts them.
 
 ## One word before a comma
 

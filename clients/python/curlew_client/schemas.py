@@ -140,6 +140,7 @@ class PaymentCheck(TypedDict):
     payment_id: str
     policy_version: int
     sanctions: Verdict
+    unstored_key_count: int
 
 class PaymentCheckOutcome(TypedDict):
     problem: NotRequired[Problem]

@@ -324,6 +324,14 @@ impl Policy {
         keys
     }
 
+    /// Returns how many keys and candidates of `payment` a transaction with `key_count` keys lacks. If it
+    /// lacks none, every re-audit equals a complete screening.
+    pub fn count_unstored_keys(&self, payment: &Payment, key_count: usize) -> usize {
+        let stored_keys = self.pad_screening_keys(payment, key_count);
+        let keys = payment.screening_keys.iter().chain(payment.screening_keys.candidates());
+        keys.filter(|key| !stored_keys.contains(key)).count()
+    }
+
     /// Whether earlier releases gave a transaction under this policy variant keys, which include those of address lines.
     pub fn has_variant_keys(&self) -> bool {
         self.encoding_version > 1

@@ -1,4 +1,4 @@
-//! The marks of re-audit verdicts in the rows of `verdicts`, `lookup` and `advice verify`.
+//! The marks and the scope of re-audit verdicts in the rows of `verdicts`, `lookup` and `advice verify`.
 
 use curlew_client::api::{LatestReaudit, LatestReaudits};
 
@@ -39,4 +39,9 @@ pub fn report_marks(
             Some(marks)
         },
     )
+}
+
+/// Returns the cell `sanctions_reaudit_scope`, which every format has beside a pass.
+pub fn format_scope(reaudits: LatestReaudits) -> Option<&'static str> {
+    reaudits.sanctions?.stored_keys_only.then_some("stored_keys_only")
 }

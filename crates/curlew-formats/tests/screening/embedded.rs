@@ -255,11 +255,41 @@ fn one_unused_key_holds_the_likeliest_candidate() {
 }
 
 #[test]
-#[should_panic(expected = "the re-audit passes a listed BIC")]
-fn known_issue_reaudit_finds_a_bic_within_a_name_in_a_full_class() {
-    assert!(
-        is_found_by_reaudit("XEVLFRPP", "Beta Bank XEVLFRPP", 0),
-        "the re-audit passes a listed BIC"
+fn reaudit_finds_a_listed_reading_unless_the_payment_has_unstored_keys() {
+    let before = build_policy(&read_list("# Nobody").unwrap());
+    for (listed, value) in [
+        ("XEVLFRPP", "Beta Bank XEVLFRPP"),
+        ("XEVLFRPP", "INTERNATIONAL PARTNERS REFXEVLFRPP17"),
+        ("Havin Bank Limited", "Havin Bank Limited, International Financial Centre, London"),
+    ] {
+        let after = build_policy(&read_list(listed).unwrap());
+        for payment in build_payments(value) {
+            assert!(after.has_listed_party(&payment), "{value}");
+            let keys = &payment.screening_keys;
+            let total_count = keys.len() + keys.candidates().len();
+            for key_count in keys.len()..=total_count {
+                let unstored_count = before.count_unstored_keys(&payment, key_count);
+                assert_eq!(unstored_count, total_count - key_count, "{value}");
+                let stored_keys = before.pad_screening_keys(&payment, key_count);
+                let is_found = stored_keys.iter().any(|&key| after.is_listed(key));
+                assert!(is_found || unstored_count > 0, "{value}");
+            }
+        }
+    }
+}
+
+/// Asserts a bound of the security model: no re-audit of these records can be right for both payments.
+#[test]
+fn listed_and_unlisted_payment_can_have_equal_keys_in_a_full_class() {
+    let [before, after] =
+        ["# Nobody", "Ivo Plover"].map(|it| build_policy(&read_list(it).unwrap()));
+    let [[listed, ..], [unlisted, ..]] =
+        ["Ivo Plover, Snipe", "Ivo Plover Snipe"].map(build_payments);
+    assert!(after.has_listed_party(&listed) && !after.has_listed_party(&unlisted));
+    let key_count = listed.screening_keys.len();
+    assert_eq!(
+        before.pad_screening_keys(&listed, key_count),
+        before.pad_screening_keys(&unlisted, key_count)
     );
 }
 

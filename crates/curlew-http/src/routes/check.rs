@@ -82,12 +82,14 @@ fn check_payment(
     new.error.clone().map_or(Ok(()), Err)?;
     policy.check_eligibility(&new.payment)?;
     let [_, is_within_limit, is_unlisted] = policy.evaluate(&new.payment)?.to_bits();
+    let key_count = policy.get_public_terms(&new.payment)?.size_class.key_count();
     let check = PaymentCheck {
         payment_id: new.payment_id.clone(),
         policy_version,
         counterparty_limit: is_within_limit.into(),
         sanctions: is_unlisted.into(),
         matched_fields: if is_unlisted { Vec::new() } else { record.list_matched_fields(policy) },
+        unstored_key_count: policy.count_unstored_keys(&new.payment, key_count) as u64,
     };
     Ok((check, new))
 }

@@ -71,6 +71,7 @@ function createReaudit(reaudit) {
     facts: [
       formatQuantity(reaudit.verdict_count, "verdict"),
       formatQuantity(reaudit.failure_count, "violation"),
+      ...(reaudit.rule === "sanctions" ? ["on the stored screening keys"] : []),
     ],
     problems:
       stranded_count > 0 ? [`Stranded without a verdict: ${formatCount(stranded_count)}`] : [],

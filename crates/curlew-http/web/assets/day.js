@@ -41,6 +41,8 @@ const CSV_COLUMNS = {
   currency: (row) => row.currency,
   time: (row) => row.time,
   finality: (row) => row.finality,
+  sanctions_reaudit_scope: (row) =>
+    row.reaudits?.sanctions?.stored_keys_only ? "stored_keys_only" : undefined,
 };
 
 /** The query of the rows that are shown. @type {Record<string, string>} */

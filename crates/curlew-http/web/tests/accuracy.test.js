@@ -207,7 +207,10 @@ test("lookup and violations show the latest re-audit verdict", async () => {
   // A later re-audit of a part supersedes only that part.
   await runReaudit(LISTED, "--from", String(first), "--to", String(first));
   await submitLookup(page, "Payment ID", "reaudited-0");
-  await waitForText(dialog, "Sanctionspass in the re-audit under policy version 3");
+  await waitForText(
+    dialog,
+    "Sanctionspass in the re-audit under policy version 3, on the stored screening keys",
+  );
   await submitLookup(page, "Payment ID", "reaudited-1");
   await waitForText(dialog, failure);
 });

@@ -12,8 +12,15 @@ use crate::bulk::{CHUNK_CONCURRENCY, RequestSplitter, send_by_member};
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{MAX_ERROR_COUNT, Row, fail_on_errors};
 
-const COLUMNS: [&str; 6] =
-    ["member", "payment_id", "counterparty_limit", "sanctions", "matched_fields", "policy_version"];
+const COLUMNS: [&str; 7] = [
+    "member",
+    "payment_id",
+    "counterparty_limit",
+    "sanctions",
+    "matched_fields",
+    "policy_version",
+    "unstored_key_count",
+];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 5;
 
@@ -42,10 +49,12 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
     let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
     let (mut writer, mut errors) =
         (RowWriter::open_stdout(format, &COLUMNS[..column_count])?, Vec::new());
+    let mut partly_stored_count = 0;
     while let Some(chunk) = results.try_next().await? {
         for ((line, record), result) in chunk {
             match result {
                 Ok(check) => {
+                    partly_stored_count += u64::from(check.unstored_key_count > 0);
                     let cells = [
                         record.member.as_str().into(),
                         check.payment_id.as_str().into(),
@@ -53,6 +62,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
                         check.sanctions.into(),
                         Cell::List(&check.matched_fields),
                         check.policy_version.into(),
+                        check.unstored_key_count.into(),
                     ];
                     writer.write_row(&cells[..column_count])?;
                 }
@@ -62,6 +72,13 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
         }
     }
     writer.finish()?;
+    if partly_stored_count > 0 {
+        print_notice!(
+            "warning: {partly_stored_count} payments have readings of their parties that exceed the size \
+             class, which a re-audit cannot screen (`unstored_key_count` in JSON); check them again after \
+             the list changes"
+        );
+    }
     fail_on_errors(errors)
 }
 

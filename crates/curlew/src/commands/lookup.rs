@@ -17,9 +17,9 @@ use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
-use crate::reaudit_marks::report_marks;
+use crate::reaudit_marks::{format_scope, report_marks};
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 13] = [
     "member",
     "payment_id",
     "status",
@@ -30,11 +30,12 @@ const COLUMNS: [&str; 12] = [
     "counterparty_limit_reaudit",
     "sanctions_reaudit",
     "finality",
+    "sanctions_reaudit_scope",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 10;
+const FIRST_JSON_COLUMN: usize = 11;
 const CHUNK_ID_COUNT: usize = 1024;
 
 #[derive(Args)]
@@ -111,6 +112,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
                 reaudits.counterparty_limit.map(|latest| latest.verdict).into(),
                 reaudits.sanctions.map(|latest| latest.verdict).into(),
                 state.and_then(PaymentState::get_finality).into(),
+                format_scope(reaudits).into(),
                 limit_marks.into(),
                 sanctions_marks.into(),
             ];

@@ -24,17 +24,17 @@ use crate::output::{Format, RowWriter, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;
 
-/// Only JSON has the last four columns.
+/// Only JSON has the last three columns.
 const COLUMNS: [&str; 9] = [
     "position",
     "member",
     "rule",
     "policy_version",
     "verdict",
+    "stored_keys_only",
     "unverified",
     "unauthenticated",
     "earlier_key_encoding",
-    "stored_keys_only",
 ];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -308,7 +308,7 @@ async fn request_reaudit(
 }
 
 fn count_columns(format: Format) -> usize {
-    COLUMNS.len() - if format == Format::Json { 0 } else { 4 }
+    COLUMNS.len() - if format == Format::Json { 0 } else { 3 }
 }
 
 fn open_rows(format: Format) -> std::io::Result<RowWriter> {
@@ -456,10 +456,10 @@ fn write_rows(
             rule.name().into(),
             policy.version.into(),
             api::Verdict::from(result.passes).into(),
+            rule.covers_stored_keys_only(result.passes).into(),
             result.is_unverified.into(),
             result.is_unauthenticated.into(),
             encoding_start.is_marked(rule, result.position).into(),
-            rule.covers_stored_keys_only(result.passes).into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
     }

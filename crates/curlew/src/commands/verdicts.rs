@@ -19,9 +19,9 @@ use self::listing::{Listing, PENDING_DELAY, PageSource};
 use super::arguments::{Source, TargetArguments};
 use crate::ledger_listing::LedgerListing;
 use crate::output::{Cell, Format, RowWriter};
-use crate::reaudit_marks::report_marks;
+use crate::reaudit_marks::{format_scope, report_marks};
 
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 17] = [
     "position",
     "member",
     "well_formed",
@@ -33,6 +33,7 @@ const COLUMNS: [&str; 16] = [
     "currency",
     "time",
     "finality",
+    "sanctions_reaudit_scope",
     "policy_version",
     "counterparty_limit_reaudit_version",
     "sanctions_reaudit_version",
@@ -40,7 +41,7 @@ const COLUMNS: [&str; 16] = [
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 11;
+const FIRST_JSON_COLUMN: usize = 12;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -132,6 +133,7 @@ fn format_row<T>(
         currency.as_deref().into(),
         time.as_deref().into(),
         transaction.finality.into(),
+        format_scope(transaction.reaudits).into(),
         transaction.policy_version.into(),
         counterparty_limit.map(|latest| latest.policy_version).into(),
         sanctions.map(|latest| latest.policy_version).into(),

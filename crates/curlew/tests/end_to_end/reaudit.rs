@@ -44,7 +44,7 @@ fn list_expected(payments: &[Value], rule: &str, passes: impl Fn(usize) -> bool)
 fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
     let cluster = TestCluster::start(2);
     let csv = cluster.run_command("reaudit --rule sanctions --wait --output csv").expect_success();
-    assert_eq!(csv, "position,member,rule,policy_version,verdict\n");
+    assert_eq!(csv, "position,member,rule,policy_version,verdict,stored_keys_only\n");
     set_policy(&cluster, "*,*,EUR,250.00,1", &["D1".into(), "D2".into()]);
     let payments = submit_payments(&cluster);
     let original = cluster.wait_for_listing(PAYMENT_COUNT);

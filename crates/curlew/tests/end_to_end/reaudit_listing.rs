@@ -18,6 +18,9 @@ pub fn check_listings(cluster: &TestCluster, mut listing: Vec<Value>, reaudits: 
             let rule = row["rule"].as_str().unwrap();
             listed[format!("{rule}_reaudit")] = row["verdict"].clone();
             listed[format!("{rule}_reaudit_version")] = row["policy_version"].clone();
+            if row["stored_keys_only"] == true {
+                listed["sanctions_reaudit_scope"] = "stored_keys_only".into();
+            }
         }
     }
     assert_eq!(cluster.wait_for_listing(listing.len()), listing);

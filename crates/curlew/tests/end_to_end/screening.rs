@@ -1,8 +1,8 @@
 //! The auditors, a re-audit and `curlew screen` agree on which parties are listed.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{Execution, TestCluster};
+use crate::harness::{Execution, PAYMENT_HEADER, TestCluster, select_columns};
 
 const LIST: &str = "Shrikebank Joint Stock Company\nIvo Petrovich Ploversky\nWhimbrel\n\
     Redshank Overseas Shipping and Trading Ltd\nCommercial Bank JSC\nSHRKGB2L # added in May\n";
@@ -81,4 +81,52 @@ fn verdicts_and_reaudits_agree_with_screen_on_variants_and_exemptions() {
     cluster.run_command("policy set --sanctions sdn.xml").expect_error(&["sdn.xml", "download"]);
     cluster.write_file("exempt.txt", "# Nobody is exempt.");
     check_policy(&cluster, &payments, "--exempt exempt.txt", 0);
+}
+
+#[test]
+fn reaudit_pass_has_its_scope_in_every_output_and_check_screens_the_unstored_keys() {
+    let cluster = TestCluster::start(1);
+    // With the debtor, the creditor and the name, these fill the default class of 12 keys.
+    let identifiers = String::from_iter((0..9).map(|index| format!("X{index};")));
+    let row = |id, identifiers| {
+        format!("{id},m01,m02,D1,C1,1,EUR,2027-01-08,Beta Bank XEVLFRPP,{identifiers}")
+    };
+    let header = format!("{PAYMENT_HEADER},creditor_name,other_identifiers");
+    cluster.write_file("p.csv", [header, row("full", &*identifiers), row("small", "")].join("\n"));
+    let execution = cluster.run_command("check p.csv");
+    assert!(execution.stderr.contains("1 payments have readings"), "{}", execution.stderr);
+    let counts = select_columns(&execution.expect_rows(), &["unstored_key_count"]);
+    assert!(counts[0][0] != 0 && counts[1][0] == 0, "{counts:?}");
+    let payments = cluster.run_command("submit p.csv --wait").expect_rows();
+    let advice = cluster.run_command("advice create p.csv --payment-id full").expect_success();
+    cluster.write_file("advice.json", advice);
+    cluster.write_file("list.txt", "XEVLFRPP");
+    cluster.run_command("policy set --sanctions list.txt --allow-large-removal").expect_success();
+    let columns = ["verdict", "stored_keys_only"];
+    let mut rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
+    rows.sort_by_key(|row| row["position"] != payments[0]["position"]);
+    assert_eq!(json!(select_columns(&rows, &columns)), json!([["pass", true], ["fail", false]]));
+    let checks = cluster.run_command("check p.csv").expect_rows();
+    assert_eq!(select_columns(&checks, &["sanctions"]), [["fail"]; 2]);
+
+    let position = &payments[0]["position"];
+    let arguments = format!("reaudit --rule sanctions --certificate {position}");
+    cluster
+        .write_file("c.json", json!([cluster.run_command(&arguments).expect_json()]).to_string());
+    for format in ["table", "csv"] {
+        let run = |arguments: &str| {
+            cluster.run_offline(&format!("{arguments} --output {format}")).expect_success()
+        };
+        for arguments in
+            ["verdicts", "lookup p.csv", "advice verify advice.json --idempotency-key k"]
+        {
+            let output = run(&format!("{arguments} --cluster cluster"));
+            assert_eq!(output.matches("stored_keys_only").count(), 1, "{arguments}: {output}");
+        }
+        let output = run("reaudit --rule sanctions --cluster cluster");
+        assert!(output.contains("stored_keys_only") && output.contains("true"), "{output}");
+        let output = run("verify c.json --genesis cluster/genesis.json");
+        // The other one is `valid`.
+        assert_eq!(output.matches("true").count(), 2, "{output}");
+    }
 }

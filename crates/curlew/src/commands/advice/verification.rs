@@ -20,9 +20,9 @@ use crate::bulk::{Documents, read_documents, send_by_member};
 use crate::commands::arguments::TargetArguments;
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
-use crate::reaudit_marks::report_marks;
+use crate::reaudit_marks::{format_scope, report_marks};
 
-const RECEIPT_COLUMNS: [&str; 14] = [
+const RECEIPT_COLUMNS: [&str; 15] = [
     "position",
     "member",
     "valid",
@@ -35,13 +35,14 @@ const RECEIPT_COLUMNS: [&str; 14] = [
     "reaudits_incomplete",
     "unbound_id",
     "finality",
+    "sanctions_reaudit_scope",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// The result of a single advice lacks this column.
 const ERROR_COLUMN: usize = 6;
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 12;
+const FIRST_JSON_COLUMN: usize = 13;
 
 /// A request waits up to 500 ms for the gateway's next proof of recency.
 const REQUEST_CONCURRENCY: usize = 16;
@@ -96,6 +97,7 @@ impl ReceiptRow {
             receipt.map(|it| it.reaudits.incomplete).into(),
             receipt.map(|it| it.unbound_id).into(),
             self.result.as_ref().map_or_else(|it| it.finality, |it| Some(it.finality)).into(),
+            format_scope(reaudits).into(),
             limit_marks.into(),
             sanctions_marks.into(),
         ]
