@@ -101,6 +101,39 @@ A table of given names decided whether `Exampleflot, Ivan` names a company, and 
 `Bosch, Juan` for a listed `Bosch, Maria` or an alias `Bosch`. It now has a key of a domain in which only organizations and vessels are listed, so the table
 no longer decides whether a company is found. The price is that everyone whose family name is a listed company's whole name fails until exempt. That rate was not measured.
 
+## Person or organization
+
+`Deutsche Example Bank` on a plain list failed `Deutsche Bank`, and a listed `Castillo S.A.` failed `Castillo, Maria`. Both texts also have a reading under which
+the failure is right, so only other input can clear them. No timer or state came or went.
+
+| option | result |
+| --- | --- |
+| A person only with known given names, or a table of family names | Not built. `Qusai Zaid Bank` and a company with its contact would pass. |
+| No person if an adjective of origin is first and a business term is last | Built and removed. It was one more table that guesses, and left `Morgan Stanley Bank`. |
+| A warning for such a line | Built and removed. The verdict stayed a bare `fail`. |
+| Refuse every untyped name of 3 words | Not built. It refuses nearly every list of persons. |
+| **Refuse a line with a business term that matches a shorter name only as a person** | Chosen. `Organization: ` or `Person: ` declares its type. The test compares the keys of both readings, so it needs no table. |
+| Refuse a payment that matches only by the word before its comma | Not built. The auditors would never see `Exampleflot, Ivan`, and a re-audit would still fail `Castillo, Maria`. |
+| Mark that failure | Not built. A verdict is public, so the mark would show how a party is written. |
+| Any `PrvtId` declares a person | Not built. It can hold a customer number, which a company has too. |
+| **A date of birth or a personal document declares one** | Chosen. The reader drops the comma if that changes no other key, so the record needs no new field, and the content equals that of earlier releases. |
+| **The rest fails, and `policy set`, `screen` and `check` say why** | Chosen, as a bound. |
+
+Names that no rule was written for, each set as one plain list. The queries are its names without one inner word, so they bound no rate of real payments.
+
+| list | names | lines that need a label | queries | matches before | with those lines labelled | with all lines labelled |
+| --- | --- | --- | --- | --- | --- | --- |
+| banks of `schwifty` | 6,060 | 276 | 8,443 | 1,523 | 1,169 | 562 |
+| Faker's companies, 10 locales | 1,921 | 7 | 851 | 499 | 494 | 50 |
+| Faker's persons, 10 locales | 5,285 | 2 | 2,353 | 2,352 | not measured | 2,352 |
+
+An untyped name whose business term the tables lack, such as `Sparkasse` or `Caja`, is thus still read as a person too. That measurement also found a
+false pass: after any label, a generic name such as `Commercial Bank` was not listed, which lost 69 of the banks. A type's label is now removed first.
+
+A declared person with a given name outside the table still fails: the word before the comma then has the keys of any name, which `Suharto, Jakarta` needs.
+`Maria del Carmen` was such a name because of its particle, so its exemption also cleared a bare `Castillo`. Particles between given names are now skipped.
+A first version thereby took `Santiago de Cuba` for given names, so `Suharto, Santiago de Cuba` passed a listed person `Suharto`. The homonyms now include 276 such places.
+
 ## Words of an address
 
 A capitalized or common word of an address line was not screened, because each screened line takes a required key and matches listed names too. Such words

@@ -7,10 +7,10 @@ Each new mechanism also had a review on paper by a model that did not design it.
 
 | find | result |
 | --- | --- |
-| A plain list of 9,000 real companies failed 5,008 of 60,000 others, against 231 in 0.3.0. Words such as `PARTNERS` have the syntax of a BIC. | Reduced to 821. [K3 and K4](../docs/known-issues.md) remain. |
+| A plain list of 9,000 real companies failed 5,008 of 60,000 others, against 231 in 0.3.0. Words such as `PARTNERS` have the syntax of a BIC. | Reduced to 821. For the rest, see [person or organization](candidate-keys.md#person-or-organization). |
 | The new rule for a camt.053's day was still a guess for periods of about 24 hours, and `--date` joined two days. | Fixed. |
 | Wallets of other lengths, numbers, BICs in address lines, and names beside `c/o` passed. | Fixed, apart from K2 and a BIC of letters that an address line spells like a word. |
-| A re-audit misses a reading that did not fit in the size class. | Open, K1. A mark would be public and depend on the parties. Refusing such payments would refuse ordinary names. |
+| A re-audit misses a reading that did not fit in the size class. | A bound, stated with every pass. A mark would be public and depend on the parties. Refusing such payments would refuse ordinary names. |
 | An empty mount point inside the data directory lost 20 of 200 payments. | Fixed. |
 | An earlier copy of the data directory lost 30 of 200. | [Fixed](data-directories.md#earlier-copies). |
 | An unused `accept-disk` let a later start run without the volume. | Fixed: it names the node's count of starts. |

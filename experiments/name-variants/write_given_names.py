@@ -19,6 +19,14 @@ from typing import Any
 MIN_POPULATION = 15_000
 MIN_POPULATION_FOR_ALTERNATE_NAMES = 300_000
 
+# As in crates/curlew-rules/src/variants/names.rs.
+PARTICLE_TEXT = """
+ab abd abdul abo abou abu ad af ag ait al an ap ar as ash at az ben bin bint binte
+binti da dal dalla das de degli dei del della delle den der des di do dos du el i ibn
+in la las le lo los mac mc ould ten ter ul ur van vom von y zu
+"""
+PARTICLES = set(PARTICLE_TEXT.split())
+
 
 def split_words(text: str) -> list[str]:
     letters = unicodedata.normalize("NFD", text.lower())
@@ -71,7 +79,8 @@ def main() -> None:
         for words in map(split_words, [*iter_place_names(), *iter_bank_names()])
         if words
         and words[0] in names
-        and all(word in names or len(word) == 1 for word in words)
+        and all(word in names or len(word) == 1 or word in PARTICLES for word in words)
+        and (words[-1] in names or len(words[-1]) == 1)
     }
     for file_name, table in [("given-names.txt", names), ("homonyms.txt", homonyms)]:
         text = textwrap.fill(" ".join(sorted(table)), 120)

@@ -135,6 +135,7 @@ class DayTotals(TypedDict):
     written_off: list[MarkedSender]
 
 class PaymentCheck(TypedDict):
+    ambiguous_fields: list[str]
     counterparty_limit: Verdict
     matched_fields: list[str]
     payment_id: str

@@ -29,6 +29,9 @@ pub struct PaymentCheck {
     /// The fields that match the sanctions list. An element of an array has its index from 0, as in
     /// `other_names[1]`.
     pub matched_fields: Vec<String>,
+    /// Those of `matched_fields` that match only if the word before a comma is a whole name. It may instead be
+    /// the family name of an unlisted person, as in `Castillo, Maria`.
+    pub ambiguous_fields: Vec<String>,
     /// The readings of the parties that do not fit in the payment's size class. The first verdict covers
     /// them, and a re-audit does not.
     pub unstored_key_count: u64,

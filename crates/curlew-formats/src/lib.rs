@@ -32,6 +32,7 @@ pub use payments::{
     read_payments, validate_new_row,
 };
 pub use sanctions::{
-    Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,
+    Coverage, ListDifference, ListEntry, ListFormat, MatchAssumption, SanctionsList,
+    read_exemptions, read_sanctions,
 };
 pub use table::escape_spreadsheet_text;

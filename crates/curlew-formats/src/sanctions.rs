@@ -15,7 +15,7 @@ mod xml_schema;
 use std::path::Path;
 
 use curlew_rules::ScreeningKey;
-pub use list::{Coverage, ListDifference, ListEntry, ListFormat, SanctionsList};
+pub use list::{Coverage, ListDifference, ListEntry, ListFormat, MatchAssumption, SanctionsList};
 
 use crate::InputError;
 use crate::source::Source;

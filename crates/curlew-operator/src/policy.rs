@@ -299,6 +299,9 @@ pub fn read_sanctions_lists(paths: &[PathBuf]) -> anyhow::Result<Vec<SanctionsLi
             let warning = crate::output::escape_control_characters(warning);
             print_notice!("warning: {}: {warning}", path.display());
         }
+        for description in list.coverage().describe_ambiguities() {
+            print_notice!("note: {}: {description}", path.display());
+        }
         Ok(list)
     };
     paths.iter().map(read_list).collect()

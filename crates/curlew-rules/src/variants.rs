@@ -2,6 +2,7 @@
 //!
 //! Both sides keep the *exact* keys of their text, and add *variant* keys.
 
+mod ambiguity;
 mod embedded;
 mod given_names;
 mod identifiers;
@@ -13,6 +14,10 @@ mod words;
 
 use std::borrow::Cow;
 
+pub use ambiguity::{
+    NameAmbiguity, find_name_ambiguity, find_shortened_business_name, format_person_name,
+    matches_only_by_family_name,
+};
 use arrayvec::ArrayVec;
 use embedded::{Embedded, derive_tail_keys};
 pub use embedded::{has_valid_check_digits, is_common_word};

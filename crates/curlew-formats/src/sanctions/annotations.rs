@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
+    EntryKind, MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
     is_incomplete_name, is_institution, list_leading_names,
 };
 use regex::Regex;
@@ -37,6 +37,11 @@ static DASH: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\s[-–—]\s").exp
 /// A label such as `Name:` or `Account no.:`.
 static LABEL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^[\p{L} ./]{2,20}:\s+").expect("valid pattern"));
+
+/// A label that declares the type of a line's party. The group is that of an organization.
+static TYPE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)^(?:(organi[sz]ation)|person|individual): +").expect("valid pattern")
+});
 
 /// What may end a name of several words and start a remark: punctuation, a gap between columns, a
 /// label or a number.
@@ -109,6 +114,19 @@ pub(super) fn remove_comment(line: &str) -> &str {
     let mut prefixes = COMMENT.find_iter(line).map(|comment| line[..comment.start()].trim_end());
     let is_label = |prefix: &str| prefix.split_whitespace().all(is_identifier_label);
     prefixes.find(|prefix| !is_label(prefix)).unwrap_or(line)
+}
+
+/// Returns what `line` declares its party to be, and the text after that label. A line with several names
+/// declares nothing.
+pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
+    let text = &line[ITEM_MARK.find(line).map_or(0, |mark| mark.end())..];
+    match TYPE_LABEL.captures(text) {
+        Some(label) if !NAME_SEPARATOR.is_match(line) => {
+            let kind = label.get(1).map_or(EntryKind::Person, |_| EntryKind::Organization);
+            (kind, &text[label[0].len()..])
+        }
+        _ => (EntryKind::Unknown, line),
+    }
 }
 
 pub(super) fn split_line(line: &str) -> LineValues {

@@ -3,13 +3,15 @@
 use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
-    EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, derive_embedded_bic_key,
-    expand_listed_identifier, expand_listed_name, has_business_term, is_screened,
+    EntryKind, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey, derive_embedded_bic_key,
+    expand_listed_identifier, expand_listed_name, find_name_ambiguity,
+    find_shortened_business_name, has_business_term, is_screened,
 };
 
-use super::annotations::{LineValues, is_numbered_name, is_word, split_line};
+use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
+use super::typed::TYPED_FORM;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
@@ -26,6 +28,19 @@ fn is_short_number(text: &str) -> bool {
     !text.contains(char::is_alphabetic) && (1..MIN_NUMBER_DIGIT_COUNT).contains(&digit_count)
 }
 
+/// Returns the keys of `name` on a plain list's line of `kind`. The label of a person does not show which
+/// word is the family name, so it removes no reading.
+fn expand_line_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
+    if kind == EntryKind::Organization {
+        return expand_listed_name(name, kind);
+    }
+    let mut keys = expand_listed_name(name, EntryKind::Unknown);
+    if kind == EntryKind::Person || ends_with_family_name(name) {
+        keys.extend(expand_listed_name(name, EntryKind::Person));
+    }
+    keys
+}
+
 #[derive(Default)]
 pub(super) struct ListBuilder {
     entries: Vec<ListEntry>,
@@ -35,20 +50,27 @@ pub(super) struct ListBuilder {
     other_identifiers: HashSet<ScreeningKey>,
     names: HashSet<ScreeningKey>,
     entries_with_bic_or_lei: HashSet<u32>,
+    single_name_entries: HashSet<u32>,
+    untyped_entries: HashSet<u32>,
+    /// The lines of a plain list that need a type.
+    ambiguous_lines: Vec<u64>,
+    /// What the first of `ambiguous_lines` matches only as a person.
+    first_shortened_name: Option<String>,
     short_numbers: HashSet<String>,
     warnings: Vec<String>,
     warning_count: usize,
 }
 
 impl ListBuilder {
-    /// Adds the `text` on `line` of a plain list.
-    pub(super) fn add_line(&mut self, line: u64, text: &str) -> Result<(), InputError> {
+    /// Adds the `whole_text` on `line` of a plain list.
+    pub(super) fn add_line(&mut self, line: u64, whole_text: &str) -> Result<(), InputError> {
+        let (kind, text) = split_type_label(whole_text);
         if !is_screened(text) {
             self.add_warning(format!("line {line}: is a placeholder, which matches no party"));
             return Ok(());
         }
         let entry_index = self.entries.len() as u32;
-        self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
+        self.entries.push(ListEntry { reference: String::new(), name: whole_text.to_owned() });
         let LineValues { values, possible_values, leading_words, family_names, inverted_names } =
             split_line(text);
         if values[0] != text {
@@ -66,6 +88,14 @@ impl ListBuilder {
         for name in family_names {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
         }
+        // A value with a label, a dash or an identifier is followed by its name alone.
+        let is_annotation = |word: &str| {
+            word.ends_with(':')
+                || word.chars().all(|it| "-–—".contains(it))
+                || (values.iter().chain(&possible_values).any(|value| value == word)
+                    && !is_name_with_bic_syntax(word, text))
+        };
+        let mut shortened_name = None;
         for (index, value) in values.iter().chain(&possible_values).enumerate() {
             let is_written_as_name = is_name_with_bic_syntax(value, text);
             let mut is_standard = false;
@@ -92,11 +122,20 @@ impl ListBuilder {
                 };
             }
             if is_name {
-                self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Unknown));
-                if ends_with_family_name(value) {
-                    self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Person));
+                let keys = expand_line_name(value, kind);
+                self.add_keys(entry_index, &keys);
+                if !is_standard && index < values.len() {
+                    self.count_ambiguity(entry_index, value, kind);
+                }
+                if kind == EntryKind::Unknown && !value.split_whitespace().any(is_annotation) {
+                    shortened_name =
+                        shortened_name.or_else(|| find_shortened_business_name(value, &keys));
                 }
             }
+        }
+        if let Some(name) = shortened_name {
+            self.first_shortened_name.get_or_insert(name);
+            self.ambiguous_lines.push(line);
         }
         self.check_length()
     }
@@ -135,6 +174,7 @@ impl ListBuilder {
         for name in names.iter().filter(|name| !is_short_number(name)) {
             let mut keys = expand_listed_name(name, kind);
             self.names.extend(keys.first());
+            self.count_ambiguity(entry_index, name, kind);
             keys.sort_unstable();
             keys.dedup();
             self.add_keys(entry_index, &keys);
@@ -157,6 +197,36 @@ impl ListBuilder {
         if self.warning_count <= MAX_WARNING_COUNT {
             self.warnings.push(warning);
         }
+    }
+
+    fn count_ambiguity(&mut self, entry_index: u32, name: &str, kind: EntryKind) {
+        match find_name_ambiguity(name, kind) {
+            Some(NameAmbiguity::SingleName) => self.single_name_entries.insert(entry_index),
+            Some(NameAmbiguity::Untyped) => self.untyped_entries.insert(entry_index),
+            None => false,
+        };
+    }
+
+    /// Refuses a plain list with lines that need a type, and names all of them up to a limit.
+    fn check_types(&mut self) -> Result<(), InputError> {
+        self.ambiguous_lines.dedup();
+        let (Some(name), [line, other_lines @ ..]) =
+            (&self.first_shortened_name, &self.ambiguous_lines[..])
+        else {
+            return Ok(());
+        };
+        let mut cause = format!(
+            "is ambiguous: it matches {name:?} if it names a person, and not if it names an \
+             organization; start a line of one name with `Organization: ` or `Person: `, or use \
+             {TYPED_FORM}"
+        );
+        if !other_lines.is_empty() {
+            let numbers = other_lines.iter().take(MAX_WARNING_COUNT).map(u64::to_string);
+            let ending = if other_lines.len() > MAX_WARNING_COUNT { ", ..." } else { "" };
+            let (count, numbers) = (other_lines.len(), Vec::from_iter(numbers).join(", "));
+            cause += &format!(". Further such lines ({count}): {numbers}{ending}");
+        }
+        Err(InputError::new(cause).with_line(*line))
     }
 
     /// Counts `text` and returns true if it is a BIC, an LEI or an IBAN.
@@ -183,6 +253,7 @@ impl ListBuilder {
     }
 
     pub(super) fn finish(mut self, format: ListFormat) -> Result<SanctionsList, InputError> {
+        self.check_types()?;
         self.index.sort_unstable();
         self.index.dedup();
         let mut keys: Vec<ScreeningKey> = self.index.iter().map(|&(key, _)| key).collect();
@@ -217,6 +288,8 @@ impl ListBuilder {
             other_identifier_count: self.other_identifiers.len(),
             name_count: self.names.len(),
             key_count: keys.len(),
+            single_name_entry_count: self.single_name_entries.len(),
+            untyped_entry_count: self.untyped_entries.len(),
             warnings: self.warnings,
         };
         Ok(SanctionsList { entries: self.entries, index: self.index, keys, coverage })

@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use curlew_rules::{ScreeningKey, derive_party_keys};
+use curlew_rules::{EntryKind, ScreeningKey, derive_party_keys, matches_only_by_family_name};
+
+use super::annotations::split_type_label;
+use super::builder::ListBuilder;
 
 /// The layout of a sanctions file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,8 +83,56 @@ pub struct Coverage {
     pub name_count: usize,
     /// The distinct screening keys.
     pub key_count: usize,
+    /// The entries that may be no person and have a name of one word.
+    pub single_name_entry_count: usize,
+    /// The entries without a type that also match without a middle word, as a person does.
+    pub untyped_entry_count: usize,
     /// Invalid identifiers, which are loaded all the same, and parts of the list that are missing.
     pub warnings: Vec<String>,
+}
+
+impl Coverage {
+    /// Describes the entries that can fail an unrelated party, since its text does not show the difference.
+    pub fn describe_ambiguities(&self) -> impl Iterator<Item = String> {
+        let descriptions = [
+            (
+                self.single_name_entry_count,
+                "have a name of one word, so they also fail a person of that family name who is written as \
+                 `Family, Given`; `--exempt` clears such a person",
+            ),
+            (
+                self.untyped_entry_count,
+                "may name a person or an organization, so they also match without their middle words; a \
+                 typed list has one reading",
+            ),
+        ];
+        let descriptions = descriptions.into_iter().filter(|&(count, _)| count > 0);
+        descriptions.map(|(count, text)| format!("{count} entries {text}"))
+    }
+}
+
+/// What a match assumes and its input does not state. Prints with the remedy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MatchAssumption {
+    /// The word before the comma of `Castillo, Maria` is a whole name.
+    WholeName,
+    /// A line of a plain list names a person.
+    ListedPerson,
+}
+
+impl fmt::Display for MatchAssumption {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::WholeName => {
+                "matches only if its first part is a whole name; if that is a person's family name, write \
+                 the given names first, or have the person exempted"
+            }
+            Self::ListedPerson => {
+                "matches only if the entry is a person; if it is an organization, start its line with \
+                 `Organization: `, or use a typed list"
+            }
+        })
+    }
 }
 
 impl fmt::Display for Coverage {
@@ -141,6 +192,26 @@ impl SanctionsList {
     /// Returns the first entry that a payment would match with `query` in any party field.
     pub fn find_entry(&self, query: &str) -> Option<&ListEntry> {
         derive_party_keys(query).iter().find_map(|&key| self.get_entries(key).next())
+    }
+
+    /// Returns the assumption without which `query` would match no entry.
+    pub fn find_assumption(&self, query: &str) -> Option<MatchAssumption> {
+        if matches_only_by_family_name(query, |key| self.get_entries(key).next().is_some()) {
+            return Some(MatchAssumption::WholeName);
+        }
+        let requires_person = |entry: &ListEntry| {
+            let mut builder = ListBuilder::default();
+            let result = builder.add_line(0, &format!("Organization: {}", entry.name));
+            let list = result.and_then(|()| builder.finish(ListFormat::Plain));
+            !entry.name.contains(',')
+                && split_type_label(&entry.name).0 == EntryKind::Unknown
+                && list.is_ok_and(|list| list.find_entry(query).is_none())
+        };
+        let keys = derive_party_keys(query);
+        let mut entries = keys.iter().flat_map(|&key| self.get_entries(key)).peekable();
+        let is_plain = self.coverage.format == ListFormat::Plain;
+        (is_plain && entries.peek().is_some() && entries.all(requires_person))
+            .then_some(MatchAssumption::ListedPerson)
     }
 }
 

@@ -125,7 +125,7 @@ fn number_matches_as_a_word_of_other_text() {
 #[test]
 fn common_word_of_a_listed_name_is_no_bic_within_other_names() {
     let list = read_list(
-        "SNIPE RETAIL LIMITED PARTNERSHIP\nPLATINUM SNIPE TRUST\nCAMPBELL SNIPE LTD\nEMERGING\n\
+        "SNIPE RETAIL LIMITED PARTNERSHIP\nPerson: PLATINUM SNIPE TRUST\nCAMPBELL SNIPE LTD\nEMERGING\n\
          ALFARUMM ALFA BANK\nShrike Bank SHRKFRPP-KST\nBIC: MANAGERS\nSUPPLY TRADE",
     );
     assert_matches(

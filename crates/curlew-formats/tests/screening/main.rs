@@ -1,5 +1,6 @@
 //! A listed party is found however its name, its identifier, the list or the payment is written.
 
+mod ambiguity;
 #[path = "../common/mod.rs"]
 mod common;
 mod embedded;

@@ -342,7 +342,8 @@ fn any_punctuation_separates_a_name_with_a_digit_from_its_legal_form() {
 fn name_is_listed_although_one_of_its_words_could_be_a_label_or_a_bic() {
     for (line, name) in [
         ("Shrike Industries Organisation: UNSCR 1737", "Shrike Industries Organisation"),
-        ("Plover Workers Party: terrorism", "Plover Workers Party"),
+        ("Plover Party: terrorism", "Plover Party"),
+        ("Organization: Plover Workers Party: terrorism", "Plover Workers Party"),
         ("Legal entity: Plover Trading, Moscow", "Plover Trading"),
         ("SHRKATWW - SHRKBANK EUROPE AG", "Shrkbank Europe AG"),
         ("PJSC SHRKBANK of Russia SHRKRUMM", "Shrkbank of Russia"),

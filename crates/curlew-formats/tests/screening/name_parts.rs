@@ -173,7 +173,7 @@ fn any_part_of_a_name_may_be_a_business_term() {
 
 #[test]
 fn word_after_known_given_names_is_a_family_name() {
-    let list = read_list("Ivo Karl Bank\nAnna Greta Sa\nOTTO K. WORKS").unwrap();
+    let list = read_list("Person: Ivo Karl Bank\nAnna Greta Sa\nPerson: OTTO K. WORKS").unwrap();
     assert_matches(&list, "Ivo Bank|Bank, Ivo K.|Anna Sa|Otto Works", "Karl Bank");
     let list = read_list("Ivo Karl Ltd\nAnna Greta SA\nNorth West Power\nStilt Plover Shipping");
     assert_matches(&list.unwrap(), "", "Ivo Ltd|Anna SA|North Power|Stilt Shipping");

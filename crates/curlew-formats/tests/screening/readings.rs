@@ -26,8 +26,8 @@ fn plain_line_is_listed_in_every_reading_of_a_person() {
         ),
         ("Plover Dunlin Ivo Karl", "Ivo Karl Plover Dunlin|Ivo Plover Dunlin", "Ivo Karl"),
         ("Ivo Plover 5th", "Ivo Plover", "Plover"),
-        ("Qusai Zaid Bank", "Qusai Bank|Bank, Qusai Z.", "Bank"),
-        ("Bank Ivo Karl", "Ivo Bank|Bank, Ivo", "Bank"),
+        ("Person: Qusai Zaid Bank", "Qusai Bank|Bank, Qusai Z.", "Bank"),
+        ("Person: Bank Ivo Karl", "Ivo Bank|Bank, Ivo", "Bank"),
         ("Bank Snipe Ruritania", "Bank Snipe Ruritania", "Bank Ruritania|Ruritania Bank"),
         ("Global Snipe Equity Fund", "Global Snipe Equity Fund", "Global Equity Fund"),
         ("Snipe Fund 15-78 LLC", "Snipe Fund 15-78", "Snipe Fund 15-70 LLC"),
@@ -123,17 +123,21 @@ fn family_name_matches_no_other_person() {
         ("Individual", "BOSCH", ""),
     ]);
     for list in [official, read_list("Bosch, Maria\nMaria Bosch").unwrap()] {
-        assert_matches(&list, "Bosch, Maria", "Bosch, Juan|BOSCH/JUAN MR|Bosch, J.");
+        assert_matches(
+            &list,
+            "Bosch, Maria",
+            "Bosch, Juan|BOSCH/JUAN MR|Bosch, J.|Bosch, Maria del Carmen",
+        );
     }
 }
 
 #[test]
 fn exemption_of_a_person_clears_no_spelling_of_a_company_with_that_family_name() {
-    for (person, listed) in [("Castillo, Juan", "|Castillo"), ("Castillo, Maria del Carmen", "")] {
+    for person in ["Castillo, Juan", "Castillo, Maria del Carmen"] {
         let mut list = read_list("Castillo S.A.").unwrap();
         assert_matches(&list, person, "");
         list.remove_keys(&read_exemptions(write_file(person)).unwrap());
-        assert_matches(&list, &format!("Castillo S.A.|Castillo Ltd{listed}"), person);
+        assert_matches(&list, "Castillo S.A.|Castillo Ltd|Castillo", person);
     }
 }
 
@@ -204,18 +208,4 @@ fn plain_list_counts_its_names_and_identifiers() {
         (coverage.name_count, coverage.bic_count, coverage.other_identifier_count),
         (3, 2, 1)
     );
-}
-
-/// The line has the syntax of `Qusai Zaid Bank`.
-#[test]
-#[should_panic(expected = "Deutsche Bank")]
-fn known_issue_plain_line_of_a_bank_is_no_person() {
-    assert_matches(&read_list("Deutsche Snipe Bank").unwrap(), "", "Deutsche Bank");
-}
-
-/// `Exampleflot, Ivan` has the same syntax, and must match a listed `Exampleflot JSC`.
-#[test]
-#[should_panic(expected = "Castillo, Maria del Carmen")]
-fn known_issue_family_name_before_given_names_is_no_company() {
-    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
 }

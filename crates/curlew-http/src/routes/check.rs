@@ -89,6 +89,11 @@ fn check_payment(
         counterparty_limit: is_within_limit.into(),
         sanctions: is_unlisted.into(),
         matched_fields: if is_unlisted { Vec::new() } else { record.list_matched_fields(policy) },
+        ambiguous_fields: if is_unlisted {
+            Vec::new()
+        } else {
+            record.list_ambiguous_fields(policy)
+        },
         unstored_key_count: policy.count_unstored_keys(&new.payment, key_count) as u64,
     };
     Ok((check, new))

@@ -8,13 +8,14 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 use super::names::has_business_term;
+use super::words::Words;
 
 type WordTable = LazyLock<HashSet<&'static str>>;
 
 static GIVEN_NAMES: WordTable =
     LazyLock::new(|| include_str!("../../data/given-names.txt").split_whitespace().collect());
 
-/// The names of places and banks that consist of [`GIVEN_NAMES`], joined by `_`.
+/// The names of places and banks that consist of [`GIVEN_NAMES`] and particles, joined by `_`.
 static HOMONYMS: WordTable =
     LazyLock::new(|| include_str!("../../data/homonyms.txt").split_whitespace().collect());
 
@@ -36,6 +37,12 @@ pub fn parse_given_names(names: &str) -> Option<Vec<String>> {
         }
     };
     (is_person && !HOMONYMS.contains(&*words.join("_")) && !is_institution(names)).then_some(words)
+}
+
+/// Whether `words` are the name of a place or a bank, as `Santiago de Cuba` is.
+pub(super) fn is_homonym(words: &Words) -> bool {
+    let words = Vec::from_iter(words.iter().map(String::from_utf8_lossy));
+    HOMONYMS.contains(&*words.join("_").to_lowercase())
 }
 
 /// Whether `name` has a business term, or `Bank` within a word.

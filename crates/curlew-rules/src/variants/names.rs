@@ -264,7 +264,7 @@ fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
 
 /// Whether `name` has no business term other than particles, initials, titles, terms that may be
 /// personal names, as in `Jane West`, and a family name of one word, as in `Trading, Jane`.
-fn may_be_person(name: &str) -> bool {
+pub(super) fn may_be_person(name: &str) -> bool {
     let all_words = Words::new(name);
     let is_generic = all_words.count_generic_words() == all_words.word_count();
     let is_personal_name = |word: &[u8]| !is_generic && TABLES.personal_names.contains(word);
@@ -302,7 +302,7 @@ fn may_be_person(name: &str) -> bool {
         })
 }
 
-fn is_particle(normalized_word: &[u8]) -> bool {
+pub(super) fn is_particle(normalized_word: &[u8]) -> bool {
     PARTICLES.split(' ').any(|particle| particle.as_bytes() == normalized_word)
 }
 

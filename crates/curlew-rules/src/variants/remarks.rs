@@ -2,8 +2,10 @@
 
 use smallvec::SmallVec;
 
-use super::given_names::{is_initial, parse_given_names};
-use super::names::{has_business_term, is_distinctive_name, is_legal_form, is_single_name};
+use super::given_names::{is_homonym, is_initial, parse_given_names};
+use super::names::{
+    has_business_term, is_distinctive_name, is_legal_form, is_particle, is_single_name,
+};
 use super::party_keys::unify_characters;
 use super::words::Words;
 
@@ -134,6 +136,18 @@ pub(super) fn list_starts(text: &str) -> Vec<(&str, Start)> {
     names.collect()
 }
 
+/// Returns the two parts of `text` if it has the syntax of `Doe, Jane` or `DOE/JANE`.
+pub(super) fn split_inverted_name(text: &str) -> Option<(&str, &str)> {
+    let mut separators = find_separators(text);
+    separators.retain(|it| it.2 != Separator::Inner);
+    let [(start, end, Separator::Comma)] = separators[..] else { return None };
+    let (family_name, given_names) = (text[..start].trim(), text[end..].trim());
+    let is_person = is_single_name(&Words::new(family_name))
+        && !is_legal_form(given_names)
+        && !text.contains(char::is_numeric);
+    is_person.then_some((family_name, given_names))
+}
+
 /// Returns each later part of `text` that may be a name, as in `London, Example Ltd`. One word, or any
 /// text without a business term after a comma, is more likely a place.
 pub(super) fn list_trailing_names(text: &str) -> Vec<&str> {
@@ -161,12 +175,19 @@ fn is_pair_of_partners(text: &str) -> bool {
         && is_any(words.next(), &["and", "&"])
 }
 
-/// Whether `text` is known given names or one initial, with any titles.
-fn is_given_names(text: &str) -> bool {
+/// Whether `text` is known given names or one initial, with any titles, and with particles between them.
+pub(super) fn is_given_names(text: &str) -> bool {
     let parse_untitled = || {
         let words =
             Words::new(text).remove_titles().remove_title_of_single_name().remove_last_title();
-        parse_given_names(&Vec::from_iter(words.iter().map(String::from_utf8_lossy)).join(" "))
+        let parse_words = |words: &Words| {
+            parse_given_names(&Vec::from_iter(words.iter().map(String::from_utf8_lossy)).join(" "))
+        };
+        parse_words(&words).or_else(|| {
+            let is_inner = |index| index > 0 && index + 1 < words.word_count();
+            let names = words.filter(|index, word| !(is_inner(index) && is_particle(word)));
+            parse_words(&names).filter(|_| !is_homonym(&words) && !text.contains('('))
+        })
     };
     is_initial(text.trim_end_matches('.'))
         || parse_given_names(text).or_else(parse_untitled).is_some()

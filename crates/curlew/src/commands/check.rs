@@ -5,6 +5,7 @@ use std::pin::pin;
 use clap::Args;
 use curlew_client::api::{PaymentCheck, Problem};
 use curlew_client::{Client, ClientError};
+use curlew_formats::MatchAssumption;
 use futures::{TryStreamExt, stream};
 
 use super::arguments::{PaymentFileArguments, TargetArguments};
@@ -12,7 +13,7 @@ use crate::bulk::{CHUNK_CONCURRENCY, RequestSplitter, send_by_member};
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{MAX_ERROR_COUNT, Row, fail_on_errors};
 
-const COLUMNS: [&str; 7] = [
+const COLUMNS: [&str; 8] = [
     "member",
     "payment_id",
     "counterparty_limit",
@@ -20,6 +21,7 @@ const COLUMNS: [&str; 7] = [
     "matched_fields",
     "policy_version",
     "unstored_key_count",
+    "ambiguous_fields",
 ];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 5;
@@ -49,12 +51,17 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
     let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
     let (mut writer, mut errors) =
         (RowWriter::open_stdout(format, &COLUMNS[..column_count])?, Vec::new());
-    let mut partly_stored_count = 0;
+    let (mut partly_stored_count, mut has_match) = (0, false);
     while let Some(chunk) = results.try_next().await? {
         for ((line, record), result) in chunk {
             match result {
                 Ok(check) => {
                     partly_stored_count += u64::from(check.unstored_key_count > 0);
+                    has_match |= !check.matched_fields.is_empty();
+                    for field in &check.ambiguous_fields {
+                        let cause = format!("{field}: {}", MatchAssumption::WholeName);
+                        print_notice!("warning: {}", file.locate_error(line, cause));
+                    }
                     let cells = [
                         record.member.as_str().into(),
                         check.payment_id.as_str().into(),
@@ -63,6 +70,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
                         Cell::List(&check.matched_fields),
                         check.policy_version.into(),
                         check.unstored_key_count.into(),
+                        Cell::List(&check.ambiguous_fields),
                     ];
                     writer.write_row(&cells[..column_count])?;
                 }
@@ -72,6 +80,12 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
         }
     }
     writer.finish()?;
+    if has_match {
+        // A gateway has only the hashed list.
+        print_notice!(
+            "`curlew screen` names the entry of a match, and says whether that entry is ambiguous"
+        );
+    }
     if partly_stored_count > 0 {
         print_notice!(
             "warning: {partly_stored_count} payments have readings of their parties that exceed the size \

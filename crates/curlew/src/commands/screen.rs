@@ -29,6 +29,12 @@ pub fn run_screen(arguments: &ScreenArguments, format: Format) -> anyhow::Result
     let mut writer = RowWriter::open_stdout(format, &["query", "listed", "entry"])?;
     for query in &arguments.queries {
         let entry = lists.iter().find_map(|list| list.find_entry(query)).map(ToString::to_string);
+        let matched_lists = lists.iter().filter(|list| list.find_entry(query).is_some());
+        let assumptions: Option<Vec<_>> =
+            matched_lists.map(|it| it.find_assumption(query)).collect();
+        if let Some([assumption, ..]) = assumptions.as_deref() {
+            print_notice!("warning: {query:?} {assumption}");
+        }
         writer.write_row(&[
             query.as_str().into(),
             entry.is_some().into(),

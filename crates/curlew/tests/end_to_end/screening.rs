@@ -130,3 +130,45 @@ fn reaudit_pass_has_its_scope_in_every_output_and_check_screens_the_unstored_key
         assert_eq!(output.matches("true").count(), 2, "{output}");
     }
 }
+
+#[test]
+fn policy_set_screen_and_check_report_an_ambiguous_name() {
+    let cluster = TestCluster::start(1);
+    let assert_notices = |execution: &Execution, fragments: &[&str]| {
+        for fragment in fragments {
+            assert!(execution.stderr.contains(fragment), "{fragment}: {}", execution.stderr);
+        }
+    };
+    cluster.write_file("list.txt", "Castillo S.A.\nStilt Plover Bank\n");
+    cluster
+        .run_command("policy set --sanctions list.txt --allow-large-removal")
+        .expect_error(&["list.txt: line 2: is ambiguous", "`Organization: `"]);
+    cluster.write_file("list.txt", "Castillo S.A.\nStilt Plover Knot\n");
+    let execution = cluster.run_command("policy set --sanctions list.txt --allow-large-removal");
+    assert_notices(
+        &execution,
+        &["1 entries may name a person", "1 entries have a name of one word"],
+    );
+    execution.expect_success();
+
+    let mut command = cluster.build_command("screen --sanctions list.txt --output json");
+    let execution =
+        Execution::from_command(command.args(["Castillo, Maria", "Stilt Knot", "Castillo SA"]));
+    assert_notices(
+        &execution,
+        &[
+            r#""Castillo, Maria" matches only if its first part"#,
+            r#""Stilt Knot" matches only if the entry"#,
+        ],
+    );
+    assert_eq!(execution.stderr.matches("matches only if").count(), 2);
+    assert_eq!(select_columns(&execution.expect_rows(), &["listed"]), [[true]; 3]);
+
+    let rows = ["Castillo, Maria", "Castillo SA", "Maria Castillo"]
+        .map(|name| format!("{0},m01,m02,D1,C1,1,EUR,2027-01-08,\"{name}\"\n", name.len()));
+    cluster.write_file("p.csv", format!("{PAYMENT_HEADER},creditor_name\n{}", rows.concat()));
+    let execution = cluster.run_command("check p.csv");
+    assert_notices(&execution, &["line 2: creditor_name: matches only if its first part"]);
+    let actual = select_columns(&execution.expect_rows(), &["sanctions", "ambiguous_fields"]);
+    assert_eq!(json!(actual), json!([["fail", ["creditor_name"]], ["fail", []], ["pass", []]]));
+}

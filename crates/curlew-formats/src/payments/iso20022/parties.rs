@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
-    list_address_identifiers, list_address_words,
+    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, format_person_name, is_incomplete_name,
+    is_placeholder, list_address_identifiers, list_address_words,
 };
 use regex::Regex;
 
@@ -18,6 +18,9 @@ const MAX_HEADER_PARTY_BYTES: usize = 2048;
 
 /// The most party values in a group header, repetitions included.
 const MAX_HEADER_PARTY_COUNT: usize = 2 * GUARANTEED_PARTY_COUNT;
+
+/// The codes of the documents that only a natural person has. An organization may have a customer number in `PrvtId`.
+const PERSONAL_DOCUMENT_CODES: [&str; 5] = ["ARNU", "CCPT", "DRLC", "NIDN", "SOSE"];
 
 /// What precedes the name of a recipient in an address line.
 static CARE_OF: LazyLock<Regex> =
@@ -126,7 +129,40 @@ fn assign_fields(
             .collect()
     });
     let address_lines = collect_address_lines([transaction, header], collect_address_names);
-    PaymentRecord { other_identifiers, other_names, address_lines, ..record }
+    let mut record = PaymentRecord { other_identifiers, other_names, address_lines, ..record };
+    format_person_names([transaction, header], &mut record);
+    record
+}
+
+/// Keeps the family name of each natural person in `record` from matching a listed organization.
+fn format_person_names(roots: [&Element; 2], record: &mut PaymentRecord) {
+    let (mut person_names, mut other_names) = (HashSet::new(), HashSet::new());
+    for root in roots {
+        root.visit_descendants(&mut |party, element| {
+            if element.name == "Nm" && element.text().contains([',', '/']) {
+                let names = if is_person(party) { &mut person_names } else { &mut other_names };
+                names.insert(element.text());
+            }
+        });
+    }
+    let names = record.debtor_name.iter_mut().chain(&mut record.creditor_name);
+    for name in names.chain(&mut record.other_names) {
+        if person_names.contains(&**name)
+            && !other_names.contains(&**name)
+            && let Some(person_name) = format_person_name(name)
+        {
+            *name = person_name;
+        }
+    }
+}
+
+/// Whether `party` has a date of birth or a personal document.
+fn is_person(party: &Element) -> bool {
+    let is_document = |id: &Element| PERSONAL_DOCUMENT_CODES.contains(&id.get_text("SchmeNm/Cd"));
+    party.find("Id/PrvtId").is_some_and(|id| {
+        !id.get_text("DtAndPlcOfBirth/BirthDt").is_empty()
+            || id.get_children("Othr").any(is_document)
+    })
 }
 
 /// Returns the first identifier and the first name of the party in `role`. If neither identifies it
