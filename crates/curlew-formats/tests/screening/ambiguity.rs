@@ -187,3 +187,17 @@ fn undeclared_family_name_matches_a_company_and_says_so() {
         assert_ne!(list.find_assumption("Castillo, Ivo"), Some(WholeName));
     }
 }
+
+/// No word of the line is a known business term.
+#[test]
+#[should_panic(expected = "Sparkasse Dunlin")]
+fn known_issue_plain_line_of_a_bank_without_a_business_term_is_no_person() {
+    assert_matches(&read_list("Sparkasse Knot Dunlin").unwrap(), "", "Sparkasse Dunlin");
+}
+
+/// `Exampleflot, Ivan` has the same syntax, and must match a listed `Exampleflot JSC`.
+#[test]
+#[should_panic(expected = "Castillo, Maria del Carmen")]
+fn known_issue_family_name_before_given_names_is_no_company() {
+    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
+}

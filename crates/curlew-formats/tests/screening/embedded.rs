@@ -342,3 +342,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the re-audit passes a listed BIC")]
+fn known_issue_reaudit_finds_a_bic_within_a_name_in_a_full_class() {
+    assert!(
+        is_found_by_reaudit("XEVLFRPP", "Beta Bank XEVLFRPP", 0),
+        "the re-audit passes a listed BIC"
+    );
+}
