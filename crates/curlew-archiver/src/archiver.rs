@@ -29,6 +29,9 @@ const WARNING_INTERVAL_MS: u64 = 60_000;
 /// The scrub's rate, which is 16 MB/s.
 const SCRUB_BYTES_PER_MS: usize = 16_000;
 const SCRUB_PASS_INTERVAL_MS: u64 = 600_000;
+/// A complete subject index is checked at this interval, and by each firm [`INDEX_PHASE_MS`] before the previous one.
+const INDEX_INTERVAL_MS: u64 = 6000;
+const INDEX_PHASE_MS: u64 = 500;
 
 /// A segment that this node has built.
 struct BuiltSegment {
@@ -52,6 +55,7 @@ pub struct Archiver {
     /// The built segments that the store does not serve yet.
     unconfirmed: VecDeque<BuiltSegment>,
     retry_ms: u64,
+    index_due_ms: u64,
     /// When the lasting failure to build is logged.
     warning_ms: Option<u64>,
     consolidation: Consolidation,
@@ -77,6 +81,7 @@ impl Archiver {
             block_cache: BlockCache::default(),
             unconfirmed: VecDeque::new(),
             retry_ms: 0,
+            index_due_ms: 0,
             warning_ms: None,
             consolidation: Consolidation::default(),
             unscrubbed: 0..0,
@@ -107,6 +112,7 @@ impl Archiver {
             Ok(has_built) => {
                 self.warning_ms = None;
                 self.answer_queries(now_ms, source);
+                self.index_subjects(now_ms);
                 return has_built;
             }
             Err(error) => error,
@@ -150,6 +156,26 @@ impl Archiver {
         let reports =
             answers.into_iter().map(|(query, positions)| HistoryReport { firm, query, positions });
         self.history_reports.extend(reports);
+    }
+
+    /// Writes the next file of the subject index if one is due, at the rate of the scrub.
+    fn index_subjects(&mut self, now_ms: u64) {
+        if now_ms >= self.index_due_ms
+            && self.store.is_complete()
+            && let Some((index, history)) =
+                self.store.subjects.as_ref().zip(self.store.get_history())
+        {
+            let phase_ms = now_ms + u64::from(self.firm.0) * INDEX_PHASE_MS;
+            let pause_ms = match index.advance(&history) {
+                Ok(Some(byte_count)) => (byte_count / SCRUB_BYTES_PER_MS) as u64,
+                Ok(None) => INDEX_INTERVAL_MS - phase_ms % INDEX_INTERVAL_MS,
+                Err(error) => {
+                    warn!(%error, "cannot extend the subject index");
+                    WARNING_INTERVAL_MS
+                }
+            };
+            self.index_due_ms = now_ms + pause_ms;
+        }
     }
 
     fn get_next_index(&self) -> u64 {

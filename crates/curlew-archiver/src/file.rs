@@ -28,7 +28,7 @@ const PREFIX: &[u8; 16] = b"curlew-segment-1";
 const OFFSET_BYTES: usize = size_of::<u32>();
 const FIRST_BLOB_PART: usize = 2;
 
-/// A ledger node's segment files, by the index of the segment.
+/// A ledger node's segment files by the index of the segment, or the files of its subject index.
 pub trait SegmentFiles: Send + Sync {
     /// Returns the indices of the files, in any order.
     fn list_files(&self) -> io::Result<Vec<u64>>;
@@ -38,6 +38,9 @@ pub trait SegmentFiles: Send + Sync {
 
     /// Creates or replaces a file, atomically and durably.
     fn write_file(&self, index: u64, content: Bytes) -> io::Result<()>;
+
+    /// Removes a file, unless it is absent.
+    fn remove_file(&self, index: u64) -> io::Result<()>;
 }
 
 /// Segment files in memory.
@@ -57,6 +60,11 @@ impl SegmentFiles for MemoryFiles {
 
     fn write_file(&self, index: u64, content: Bytes) -> io::Result<()> {
         self.0.lock().insert(index, content);
+        Ok(())
+    }
+
+    fn remove_file(&self, index: u64) -> io::Result<()> {
+        self.0.lock().remove(&index);
         Ok(())
     }
 }

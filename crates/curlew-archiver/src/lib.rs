@@ -13,9 +13,11 @@ mod history_queries;
 mod proofs;
 mod settlement;
 mod store;
+mod subjects;
 mod votes;
 
 pub use self::archiver::Archiver;
 pub use self::builder::BlockSource;
 pub use self::file::{MAX_FILE_BYTES, MemoryFiles, SegmentFiles};
 pub use self::store::{Download, SegmentStore};
+pub use self::subjects::SubjectIndex;

@@ -10,7 +10,9 @@ use curlew_indexer::index::Index;
 use curlew_messages::block::{PolicyId, SignedResult};
 use curlew_messages::history_query::HistoryQuery;
 use curlew_messages::message::MAX_BLOCK_COUNT;
-use curlew_messages::segment::{BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT};
+use curlew_messages::segment::{
+    BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT, SubjectQuery,
+};
 use curlew_messages::{Network, NodeId};
 use curlew_segments::{BlobSource, History, Key, may_read_blob, verify_blob};
 use parking_lot::Mutex;
@@ -21,7 +23,7 @@ use crate::consolidation::Inbox;
 use crate::file::{SegmentFile, read_blob};
 use crate::proofs::ProofCache;
 use crate::votes::SegmentVotes;
-use crate::{MAX_FILE_BYTES, SegmentFiles};
+use crate::{MAX_FILE_BYTES, SegmentFiles, SubjectIndex};
 
 /// A reply with so many bytes takes no further blob or block.
 const FULL_REPLY_BYTES: usize = 4 << 20;
@@ -47,6 +49,7 @@ pub struct SegmentStore {
     state: Mutex<State>,
     pub(crate) proofs: ProofCache,
     pub(crate) inbox: Mutex<Inbox>,
+    pub(crate) subjects: Option<SubjectIndex>,
 }
 
 /// A file from a peer, whose header is certified and whose content is unverified.
@@ -58,8 +61,22 @@ pub struct Download {
 impl SegmentStore {
     /// Creates the store without reading `files`.
     pub fn new(files: Arc<dyn SegmentFiles>) -> Arc<Self> {
+        Self::with_subjects(files, None)
+    }
+
+    /// Like [`Self::new`], with the index that the archiver fills and [`Self::find_chunks`] reads.
+    pub fn with_subjects(
+        files: Arc<dyn SegmentFiles>,
+        subjects: Option<SubjectIndex>,
+    ) -> Arc<Self> {
         let (state, proofs, inbox) = Default::default();
-        Arc::new(Self { files, state, proofs, inbox })
+        Arc::new(Self { files, state, proofs, inbox, subjects })
+    }
+
+    /// Answers `query` about the log of `peer`, if that is a gateway and the node has indexed the query's segments.
+    pub fn find_chunks(self: &Arc<Self>, peer: NodeId, query: &SubjectQuery) -> Option<Vec<u64>> {
+        let NodeId::Gateway(member) = peer.to_identity() else { return None };
+        self.subjects.as_ref()?.find_chunks(&self.get_history()?, member, query)
     }
 
     /// Records the latest certified segment of the ledger's state. It performs no I/O.

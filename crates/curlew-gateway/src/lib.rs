@@ -38,6 +38,7 @@ use bytes::Bytes;
 use curlew_follower::pacing::Now;
 use curlew_follower::recency::ReadBarrier;
 use curlew_indexer::index::Index;
+use curlew_indexer::skipped_log::Unresolved;
 use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::relay::TunnelEvent;
@@ -133,8 +134,9 @@ impl Gateway {
         let node_index = usize::from(member.0) + usize::from(replicas.own.0);
         let rotation_count = count_rotations(&network, member, keys.current.public_key());
         let nonce = create_session_nonce(rotation_count, replicas.count, nonce);
-        let ledger =
+        let mut ledger =
             LedgerView::open(network, member, replicas, nonce, node_index, index, &mut outbox)?;
+        ledger.check_skipped_log(&keys)?;
         let index = ledger.index_writer.index();
         let mut timers = TimerTable::default();
         timers.set(Timer::Tick, 0);
@@ -162,6 +164,13 @@ impl Gateway {
     /// Sets the terms of every payment that this process submits.
     pub fn with_void_terms(mut self, terms: VoidTerms) -> Self {
         self.submissions.payments.pipeline.void_terms = terms;
+        self
+    }
+
+    /// Makes a sole gateway with an empty index [skip its member's log](curlew_indexer::skipped_log) if the ledger has
+    /// more than `position_count` positions. The caller must then resolve subjects and import that log.
+    pub fn with_max_imported_positions(mut self, position_count: u64) -> Self {
+        self.ledger.catch_up.max_imported_position_count = position_count;
         self
     }
 
@@ -319,6 +328,7 @@ impl Gateway {
         self.submissions.handle_tick(now, &mut self.ledger, &mut self.outbox);
         self.durability_context().advance_acceptance_relay(now_ms)?;
         self.ledger.handle_catch_up_tick(now_ms, &mut self.outbox)?;
+        self.ledger.check_skipped_log(&self.keys)?;
         self.replica_context().handle_replica_tick(now_ms)?;
         self.send_claim(now_ms);
         Ok(())
@@ -364,8 +374,29 @@ impl Gateway {
         request: Request,
     ) -> Result<RequestId, GatewayError> {
         self.last_request_id.0 += 1;
-        let (id, is_sole) = (self.last_request_id, !self.ledger.is_replicated());
+        let id = self.last_request_id;
+        let result = match self.answer_request(now_ms, id, request) {
+            Err(GatewayError::Index(error)) if Unresolved::find_subject(&error).is_some() => {
+                Some(Err(Rejection::NotReady(Unresolved::REASON)))
+            }
+            result => result?,
+        };
+        self.client_outputs.extend(result.map(|result| ClientOutput::Response(id, result)));
+        Ok(id)
+    }
+
+    /// Returns the result of `request`, unless the member's other processes take part in it.
+    fn answer_request(
+        &mut self,
+        now_ms: u64,
+        id: RequestId,
+        request: Request,
+    ) -> Result<Option<Result<Response, Rejection>>, GatewayError> {
+        let is_sole = !self.ledger.is_replicated();
         let result = match request {
+            _ if !is_sole && self.ledger.catch_up.awaits_skipped_log() => {
+                Err(Rejection::NotReady(recovery::INCOMPLETE_INDEX_REASON))
+            }
             // Shards divide a request evenly, so a coordinator's queue stands for those of all owners.
             Request::SubmitPayments(payments)
                 if self.get_excess_delay_ms(now_ms) > Some(0)
@@ -397,11 +428,10 @@ impl Gateway {
             Request::Synchronize if is_sole => Ok(Response::Synchronized),
             request => {
                 self.replica_context().coordinate_request(now_ms, id, request);
-                return Ok(id);
+                return Ok(None);
             }
         };
-        self.client_outputs.push(ClientOutput::Response(id, result));
-        Ok(id)
+        Ok(Some(result))
     }
 
     /// Removes and returns the outputs, which must be handled in order.

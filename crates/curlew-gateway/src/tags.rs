@@ -5,6 +5,7 @@ use std::sync::Arc;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_indexer::SessionId;
 use curlew_indexer::index::PaymentRow;
+use curlew_indexer::subjects::Subject;
 use curlew_messages::entry::{Tag, hash_leaf};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::shards::Shard;
@@ -181,6 +182,12 @@ impl TaggedPayment {
         let session_key = self.find_content_key(keys, row.content_tag)?;
         let attempt = Self { content_tag: row.content_tag, ..self.clone() };
         Some(attempt.derive_seed(session_key, row.session, row.sequence))
+    }
+
+    /// What all attempts of the payment, or all revisions of the statement, have in common.
+    pub fn get_subject(&self) -> Subject {
+        let Payment { kind, settlement_date, currency, .. } = self.payment;
+        Subject::new(self.id_tag, kind, settlement_date, currency)
     }
 
     /// The shard whose owner admits the payment.

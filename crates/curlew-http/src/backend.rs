@@ -245,6 +245,15 @@ pub trait GatewayBackend: Send + Sync + 'static {
         async { Ok(()) }
     }
 
+    /// Fetches what [`Self::check_references`] needs about the former ids of `payments`, if the gateway is still
+    /// importing its earlier payments. It precedes only a submission, since ledger nodes see it.
+    fn resolve_former_ids(
+        &self,
+        _: &[NewPayment],
+    ) -> impl Future<Output = Result<(), BackendError>> + Send {
+        async { Ok(()) }
+    }
+
     /// Returns the index and the error of each of `payments` that cannot be new, because of a payment that it
     /// refers to: `InvalidReturn`, `FormerId` or `Unavailable`. No message leaves the member.
     fn check_references(

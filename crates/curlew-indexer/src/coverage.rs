@@ -36,6 +36,7 @@ impl RowKind {
                     crate::stored_votes::KEY,
                     crate::open_totals::KEY,
                     crate::import::PROGRESS_KEY,
+                    crate::skipped_log::KEY,
                     crate::stored_acceptances::KEY,
                 ]
                 .contains(&key) =>
@@ -49,7 +50,9 @@ impl RowKind {
             | Table::Statements
             | Table::Groups
             | Table::MovedRanges
-            | Table::WrittenOffRanges => Self::Local,
+            | Table::WrittenOffRanges
+            | Table::SkippedPayments
+            | Table::Lookups => Self::Local,
             _ => {
                 assert!(Self::STATE_TABLES.contains(&table), "{table:?} has no kind of row");
                 Self::State

@@ -69,6 +69,8 @@ impl Index {
         let ranges = [self.get_date_range(Some(group.date))?, self.get_date_range(None)?];
         if !ranges.iter().flatten().any(|range| range.start < position) {
             return Ok(false);
+        } else if self.get_unimported_log()?.is_some() {
+            return Ok(true);
         }
         let row = self.scan_rows::<GroupRow>(Table::Groups, &codec::encode(&group)).next();
         let Some(row) = row.transpose()?.filter(|row| row.group == group) else { return Ok(false) };

@@ -4,50 +4,23 @@
 //! digest under the certified header, so no ledger node can change or leave out a payment. The log only
 //! grows, so an import continues from where an interrupted one has left it, also from a later segment.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use curlew_crypto::Digest;
-use curlew_messages::IndexSet;
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::Tag;
-use curlew_messages::segment::{
-    BlobId, CertifiedSegment, MAX_BLOB_COUNT, OrderingBlock, SettledBatch,
-};
-use curlew_rules::{BarReason, MemberId};
-use curlew_segments::{
-    Key, MemberBatch, MemberChunk, MemberLog, TaggedTransaction, TreeCursor, create_data_error,
-    parse_value,
-};
-use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use curlew_messages::segment::{BlobId, CertifiedSegment, MAX_BLOB_COUNT};
+use curlew_rules::MemberId;
+use curlew_segments::{Key, MemberChunk, MemberLog, TreeCursor, create_data_error, parse_value};
 
+use crate::Coverage;
 use crate::coverage::RowKind;
-use crate::index::{BatchRecord, Cursor, Index, Row, Table};
-use crate::index_writer::build_own_rows;
+use crate::index::{Cursor, Index, Row, Table};
+use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
 use crate::replay::{CurrentSessions, IndexSummary};
-use crate::{Coverage, GroupRow, SessionId};
+use crate::skipped_log::SkippedLog;
 
 /// The key of [`LogProgress`] in [`Table::Progress`].
 pub(crate) const PROGRESS_KEY: &[u8] = b"import";
-
-/// By first position, the batches whose barred transactions a later chunk or the summary names.
-type UnsettledBatches = BTreeMap<u64, (SessionId, Vec<TaggedTransaction>)>;
-
-/// The part of the member's log that an import has written.
-#[derive(Default, Serialize, Deserialize)]
-struct LogProgress {
-    /// The last block of the segment with the latest chunk.
-    height: u64,
-    /// The session of that chunk's last batch, which no other ledger has.
-    session: Option<SessionId>,
-    unsettled_batches: UnsettledBatches,
-}
-
-impl Stored<'_> for LogProgress {
-    const FORMAT_VERSION: u8 = 1;
-}
 
 /// What the cursor reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,20 +48,29 @@ pub struct Import {
     cursor: TreeCursor,
     summary: Option<IndexSummary>,
     log: MemberLog,
-    /// The nonce of each of the member's sessions.
-    nonces: BTreeMap<u64, Tag>,
+    nonces: SessionNonces,
     progress: LogProgress,
+    /// Whether the log is left to a [`SkippedLog`].
+    skips_log: bool,
 }
 
 impl Import {
-    /// Starts to import `segment` into the `index` of `member`.
-    pub fn start(index: Index, member: MemberId, segment: CertifiedSegment) -> io::Result<Self> {
+    /// Starts to import `segment` into the `index` of `member`. With `may_skip_log`, an empty index gets
+    /// a [`SkippedLog`] in place of the member's log.
+    pub fn start(
+        index: Index,
+        member: MemberId,
+        segment: CertifiedSegment,
+        may_skip_log: bool,
+    ) -> io::Result<Self> {
         let coverage = index.get_coverage()?.add_segment(segment);
         let coverage = Coverage { imported: Some(segment.header), is_importing: true, ..coverage };
         index.write(vec![coverage.to_row()])?;
         let start = index.get_cursor()?;
         let heights = start.get_indexed_height() + 1..=segment.header.last_height;
         let progress = index.get_row::<LogProgress>(Table::Progress, PROGRESS_KEY)?;
+        // The rows of an interrupted import would hide the later ones of a skipped log.
+        let skips_log = may_skip_log && start.height == 0 && progress.is_none();
         let progress = progress.filter(|it| heights.contains(&it.height)).unwrap_or_default();
         Ok(Self {
             start,
@@ -99,8 +81,9 @@ impl Import {
             cursor: TreeCursor::new(segment.header.tree_root, Key::get_state_range()),
             summary: None,
             log: MemberLog::default(),
-            nonces: BTreeMap::new(),
+            nonces: SessionNonces::default(),
             progress,
+            skips_log,
         })
     }
 
@@ -122,7 +105,6 @@ impl Import {
     /// Takes the verified `contents` of a prefix of [`Self::list_missing_blobs`].
     pub fn add_blobs(&mut self, contents: Vec<Bytes>) -> io::Result<()> {
         self.cursor.add_blobs(contents)?;
-        let previous_height = self.progress.height;
         while let Some((key, value)) = self.cursor.poll_value() {
             match self.phase {
                 Phase::StateRows | Phase::Sessions => {
@@ -130,15 +112,9 @@ impl Import {
                 }
                 Phase::Summary => self.summary = Some(parse_value(&value)?),
                 Phase::LogHead => self.log = parse_value(&value)?,
-                _ => {
-                    self.write_batches(MemberChunk::from_blob(&value)?)?;
-                    self.progress.height = MemberLog::parse_height(&key)?;
-                }
+                _ => self
+                    .write_chunk(MemberLog::parse_height(&key)?, MemberChunk::from_blob(&value)?)?,
             }
-        }
-        if self.progress.height > previous_height {
-            let row = (Table::Progress, PROGRESS_KEY.to_vec(), self.progress.to_stored());
-            self.index.write(vec![row])?;
         }
         if self.cursor.is_finished() { self.start_next_phase() } else { Ok(()) }
     }
@@ -164,9 +140,11 @@ impl Import {
                 (self.phase, self.cursor) =
                     (Phase::LogHead, create_lookup(Key::MemberLog(self.member)));
             }
-            (Phase::LogHead, Some(cursor)) => (self.phase, self.cursor) = (Phase::Log, cursor),
-            _ => {
-                self.write_cursor()?;
+            (Phase::LogHead, Some(cursor)) if !self.skips_log => {
+                (self.phase, self.cursor) = (Phase::Log, cursor)
+            }
+            (phase, log_cursor) => {
+                self.write_cursor(phase == Phase::LogHead && log_cursor.is_some())?;
                 self.phase = Phase::Finished;
             }
         }
@@ -175,13 +153,13 @@ impl Import {
 
     /// Reads the imported sessions, and returns whether they include those that the index had.
     fn load_sessions(&mut self) -> io::Result<bool> {
-        let rows = self.index.scan_sessions(self.member, 0);
-        self.nonces = rows.map_ok(|row| (row.id.number, row.id.nonce)).try_collect()?;
+        self.nonces = SessionNonces::read(&self.index, self.member)?;
         let CurrentSessions(current) = CurrentSessions::read(&self.index, self.member)?;
         let is_on_ledger = |number: u64, nonce| {
             let latest =
                 current.get_session(curlew_messages::shards::ReplicaId::from_session(number));
-            latest.is_some_and(|it| it.number >= number) && self.nonces.get(&number) == Some(&nonce)
+            latest.is_some_and(|it| it.number >= number)
+                && self.nonces.0.get(&number) == Some(&nonce)
         };
         if !self.progress.session.is_some_and(|it| is_on_ledger(it.number, it.nonce)) {
             self.progress = LogProgress::default();
@@ -190,61 +168,18 @@ impl Import {
             || self.start.sessions.iter().all(|it| is_on_ledger(it.number, it.state)))
     }
 
-    fn write_batches(&mut self, chunk: MemberChunk) -> io::Result<()> {
+    fn write_chunk(&mut self, height: u64, chunk: MemberChunk) -> io::Result<()> {
         let mut rows = Vec::new();
         for batch in chunk.into_batches() {
-            let MemberBatch { first_position, size, policy_version, session, is_orphaned, .. } =
-                batch;
-            let nonce = *(self.nonces.get(&session))
-                .ok_or_else(|| create_data_error(format!("no segment has session {session}")))?;
-            let (member, id) = (self.member, SessionId { number: session, nonce });
-            rows.extend(build_own_rows(id, first_position, &batch.transactions));
-            self.progress.session = Some(id);
-            self.progress
-                .unsettled_batches
-                .entry(first_position)
-                .or_insert((id, batch.transactions));
-            if let Some(result) = &batch.result {
-                rows.extend(self.build_deferred_rows(first_position, &result.exclusions.barred)?);
-            }
-            // The log has no draw. A query that needs one reads the batch from its segment.
-            let (suspended, beacon) = (Vec::new(), Digest([0; _]));
-            let block = OrderingBlock {
-                height: 0,
-                policy_version,
-                roster_version: 0,
-                suspended,
-                beacon,
-                time: None,
-            };
-            let (is_closed, result) = (batch.result.is_some(), batch.result.unwrap_or_default());
-            let settled = SettledBatch { first_position, size, member, block, lane: 0, result };
-            rows.push(BatchRecord { session, is_orphaned, is_closed, ..settled.into() }.to_row());
+            rows.push(build_batch_row(self.member, &batch));
+            rows.extend(self.progress.add_batch(self.member, &self.nonces, batch)?);
         }
+        self.progress.height = height;
+        rows.push((Table::Progress, PROGRESS_KEY.to_vec(), self.progress.to_stored()));
         self.index.write(rows)
     }
 
-    /// Returns the rows of the batch at `first_position` that depend on which transactions are `barred`.
-    fn build_deferred_rows(
-        &mut self,
-        first_position: u64,
-        barred: &[(BarReason, IndexSet)],
-    ) -> io::Result<Vec<Row>> {
-        let Some((session, transactions)) = self.progress.unsettled_batches.remove(&first_position)
-        else {
-            return Ok(Vec::new());
-        };
-        let barred = barred.iter().flat_map(|(_, indices)| indices.iter()).collect();
-        Ok(Vec::from_iter(GroupRow::build_rows(
-            self.member,
-            session,
-            first_position,
-            &transactions,
-            barred,
-        )))
-    }
-
-    fn write_cursor(&mut self) -> io::Result<()> {
+    fn write_cursor(&mut self, has_skipped_log: bool) -> io::Result<()> {
         let summary =
             self.summary.take().ok_or_else(|| create_data_error("the segment has no summary"))?;
         let unclosed = (summary.unsettled_batches.iter())
@@ -258,8 +193,10 @@ impl Import {
         let mut rows = Vec::new();
         for batch in &summary.unsettled_batches {
             rows.push(batch.to_row());
-            rows.extend(self.build_deferred_rows(batch.first_position, &batch.exclusions.barred)?);
+            let barred = &batch.exclusions.barred;
+            rows.extend(self.progress.build_group_rows(self.member, batch.first_position, barred));
         }
+        rows.extend(has_skipped_log.then(|| SkippedLog::build_row(self.segment.header)));
         rows.extend([cursor.to_row(), coverage.to_row()]);
         self.index.write(rows)
     }

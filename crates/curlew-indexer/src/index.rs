@@ -8,6 +8,7 @@ mod batch;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use curlew_crypto::Digest;
 use curlew_messages::block::{Batch, PolicyId};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::batch::BatchRecord;
 use crate::SessionId;
 use crate::staleness::BacklogCache;
+use crate::subjects::Subject;
 use crate::summary::Summary;
 
 /// A key space of the index. Segments name a table by the index of its variant.
@@ -53,6 +55,10 @@ pub enum Table {
     MovedRanges,
     /// The same for each write-off.
     WrittenOffRanges,
+    /// The payment rows of a [skipped log](crate::skipped_log), which those of [`Self::Payments`] replace.
+    SkippedPayments,
+    /// The results of the queries for the subjects in that log.
+    Lookups,
 }
 
 pub(crate) const CURSOR_KEY: &[u8] = b"cursor";
@@ -228,25 +234,43 @@ impl PaymentRow {
 
 /// Typed access to the store. Any thread can read while the gateway writes.
 #[derive(Clone)]
-pub struct Index(pub(crate) Arc<dyn KeyValueStore>, pub(crate) Arc<BacklogCache>);
+pub struct Index(
+    pub(crate) Arc<dyn KeyValueStore>,
+    pub(crate) Arc<BacklogCache>,
+    /// Set once it is certain that the index has no [skipped log](crate::skipped_log), which saves a read in
+    /// the lookup of each new payment.
+    pub(crate) Arc<AtomicBool>,
+);
 
 impl Index {
     /// Wraps `store`.
     pub fn new(store: Arc<dyn KeyValueStore>) -> Self {
-        Self(store, Arc::default())
+        Self(store, Arc::default(), Arc::default())
     }
 
     /// Returns the latest ordered attempt of the payment with `id_tag`.
     pub fn get_payment(&self, id_tag: Tag) -> io::Result<Option<PaymentRow>> {
-        self.get_row(Table::Payments, &id_tag.0)
+        self.get_attempt(Subject(id_tag), id_tag)
+    }
+
+    /// Returns the latest ordered attempt with `tag`, which is an id tag or a content tag of `subject`. It can fail
+    /// with [`Unresolved`](crate::skipped_log::Unresolved).
+    pub fn get_attempt(&self, subject: Subject, tag: Tag) -> io::Result<Option<PaymentRow>> {
+        match self.get_row(Table::Payments, &tag.0)? {
+            None => self.get_skipped_attempt(subject, tag),
+            row => Ok(row),
+        }
     }
 
     /// Performs the I/O of the gateway's lookups of the payments with `id_tags`, so that its state
     /// machine does not wait for the disk.
     pub fn prefetch_payments(&self, id_tags: &[Tag]) -> io::Result<()> {
-        let mut prefetched_positions = 0..0;
+        let (mut prefetched_positions, has_skipped_log) = (0..0, self.get_skipped_log()?.is_some());
         for &id_tag in id_tags {
             self.0.prefetch(Table::Payments, &id_tag.0)?;
+            if has_skipped_log {
+                self.0.prefetch(Table::SkippedPayments, &id_tag.0)?;
+            }
             if let Some(row) = self.get_payment(id_tag)?
                 && !prefetched_positions.contains(&row.position)
                 && let Some(batch) = self.get_batch(row.position)?
@@ -284,6 +308,7 @@ impl Index {
         date: SettlementDate,
         currency: Currency,
     ) -> io::Result<Option<u16>> {
+        self.require_subject(Subject::from_statement(date, currency))?;
         let highest = RevisionRow { subject: (date, currency), revision: u16::MAX };
         let row = self
             .scan_rows::<RevisionRow>(Table::Statements, &highest.to_key())

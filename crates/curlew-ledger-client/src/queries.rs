@@ -17,7 +17,7 @@ use crate::LedgerClient;
 /// How long a ledger node may take before the next is asked too.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a reply that is always large.
-const BULK_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const BULK_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl LedgerClient {
     /// Fetches what the blocks at `heights` hold about transaction `index` of `batch`, until `verify`

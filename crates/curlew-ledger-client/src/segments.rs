@@ -7,18 +7,22 @@ use bytes::Bytes;
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::Digest;
 use curlew_indexer::index::BatchRecord;
+use curlew_indexer::subjects::ChunkReplies;
 use curlew_messages::certificate::{Certificate, TransactionCertificate};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{BlobId, CertifiedSegment, Floor, SegmentReply, SegmentRequest};
-use curlew_messages::{Network, codec};
+use curlew_messages::segment::{
+    BlobId, CertifiedSegment, Floor, SegmentReply, SegmentRequest, SubjectQuery,
+};
+use curlew_messages::{Network, NodeId, codec};
 use curlew_segments::{BlobSource, verify_blobs};
+use futures::stream::{FuturesUnordered, StreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 
 use crate::LedgerClient;
-use crate::queries::REPLY_TIMEOUT;
+use crate::queries::{BULK_TIMEOUT, REPLY_TIMEOUT};
 
 const CACHE_BYTES: u64 = 16 << 20;
 
@@ -68,6 +72,30 @@ impl LedgerClient {
         let verify =
             |_, reply: Message<'_>| verify_segment_proof(network, beacon_key, position, reply);
         self.fetch_reply(request, REPLY_TIMEOUT, verify).await
+    }
+
+    /// Asks all ledger nodes at once, and returns the reply to `query` that `f + 1` of them send.
+    pub async fn fetch_chunk_heights(&self, query: SubjectQuery) -> Option<Vec<u64>> {
+        let (network, mut replies) = (self.get_network(), ChunkReplies::default());
+        let requests = &[self.create_segment_request(SegmentRequest::Subjects(query))];
+        let fetch = |(index, firm)| async move {
+            let nodes = [(index, NodeId::Ledger(firm))].into();
+            let mut query = self.create_query(requests, BULK_TIMEOUT, nodes);
+            match codec::decode(&query.receive_replies().await?.1[0]) {
+                Ok(Message::SegmentReply { reply: SegmentReply::Subjects(heights), .. }) => {
+                    Some((firm, heights))
+                }
+                _ => None,
+            }
+        };
+        let mut fetches = FuturesUnordered::from_iter(network.firms().enumerate().map(fetch));
+        loop {
+            if let Some((firm, heights)) = fetches.next().await?
+                && let Some(heights) = replies.add_reply(&network, firm, heights)
+            {
+                return Some(heights);
+            }
+        }
     }
 
     /// Returns the verified contents of a prefix of the blobs `ids`.

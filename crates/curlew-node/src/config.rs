@@ -135,9 +135,35 @@ pub struct GatewayConfig {
     /// processes need the same one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub member_codes_file: Option<PathBuf>,
+    /// How a gateway with an empty index gets its member's earlier payments.
+    #[serde(default, skip_serializing_if = "ImportConfig::is_default")]
+    pub import: ImportConfig,
     /// Present if the member runs several gateway processes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<ReplicaAddresses>,
+}
+
+/// The table `import` of a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ImportConfig {
+    /// If the ledger has more positions, a sole gateway admits payments before it has imported the earlier ones.
+    pub max_position_count: u64,
+    /// The pause before each step of that import, which limits its share of the disk and the downlink.
+    pub pause_ms: u64,
+}
+
+impl Default for ImportConfig {
+    /// So many positions take at most 10 s to import.
+    fn default() -> Self {
+        Self { max_position_count: 1 << 22, pause_ms: 0 }
+    }
+}
+
+impl ImportConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The links between the gateway processes of one member.

@@ -8,6 +8,8 @@
 //! ledger nodes serve it to no other client.
 
 use std::io::{self, Read};
+use std::mem::take;
+use std::ops::Range;
 
 use curlew_messages::NodeId;
 use curlew_messages::block::Batch;
@@ -19,8 +21,9 @@ use itertools::izip;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::CompactResult;
+use crate::history::drive_cursor;
 use crate::tree::{Child, Entry};
-use crate::{TreeCursor, TreeWriter, create_data_error, parse_value};
+use crate::{History, TreeCursor, TreeWriter, create_data_error, parse_value};
 
 /// Precedes the member's index and the stored chunk. Other blobs start with a format version.
 const CHUNK_PREFIX: &[u8] = b"\xffmember-log";
@@ -142,16 +145,23 @@ impl MemberChunk {
         }
     }
 
-    /// Decodes the batches.
-    pub fn into_batches(self) -> impl Iterator<Item = MemberBatch> {
-        let (mut first_position, mut sequence) = (0, 0u64);
-        let mut transactions = izip!(self.sequence_deltas, self.terms, self.tags).map(
+    /// Decodes the transactions of all batches.
+    pub fn into_transactions(self) -> impl Iterator<Item = TaggedTransaction> {
+        let mut sequence = 0u64;
+        izip!(self.sequence_deltas, self.terms, self.tags).map(
             move |(delta, terms, [id_tag, content_tag])| {
                 sequence = sequence.wrapping_add_signed(delta);
                 TaggedTransaction { id_tag, content_tag, terms, sequence }
             },
-        );
-        izip!(self.position_deltas, self.sizes, self.states).map(move |(delta, size, state)| {
+        )
+    }
+
+    /// Decodes the batches.
+    pub fn into_batches(mut self) -> impl Iterator<Item = MemberBatch> {
+        let batches =
+            izip!(take(&mut self.position_deltas), take(&mut self.sizes), take(&mut self.states));
+        let (mut first_position, mut transactions) = (0, self.into_transactions());
+        batches.map(move |(delta, size, state)| {
             let BatchState { policy_version, session, is_orphaned, has_transactions, result } =
                 state;
             first_position += delta;
@@ -211,6 +221,21 @@ impl MemberLog {
     pub fn create_cursor(&self, height: u64) -> Option<TreeCursor> {
         let [start, end] = [height + 1, u64::MAX].map(|bound| bound.to_be_bytes().to_vec());
         Some(TreeCursor::new(self.get_root()?, start..end))
+    }
+
+    /// Returns the chunks of the segments that end in `heights`, each with that height.
+    pub fn scan_chunks(
+        &self,
+        history: &History,
+        heights: Range<u64>,
+    ) -> impl Iterator<Item = io::Result<(u64, MemberChunk)>> + use<> {
+        let [start, end] = [heights.start, heights.end].map(|bound| bound.to_be_bytes().to_vec());
+        let cursor = self.get_root().map(|root| TreeCursor::new(root, start..end));
+        let entries = cursor.map(|cursor| drive_cursor(cursor, history.source.clone()));
+        entries.into_iter().flatten().map(|entry| {
+            let (key, value) = entry?;
+            Ok((Self::parse_height(&key)?, MemberChunk::from_blob(&value)?))
+        })
     }
 
     /// Returns the last height of the segment whose chunk has `key` in a cursor.

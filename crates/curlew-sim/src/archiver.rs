@@ -117,8 +117,12 @@ impl Simulation {
 
     /// Returns a view of a gateway's `index` that has all history.
     pub(crate) fn add_segments(&self, index: &Index) -> Index {
+        index.with_segments(self.get_all_segments())
+    }
+
+    pub(crate) fn get_all_segments(&self) -> Arc<dyn BlobSource> {
         let stores = self.segment_files.values().map(|files| SegmentStore::new(files.clone()));
-        index.with_segments(Arc::new(AllSegments(stores.collect())))
+        Arc::new(AllSegments(stores.collect()))
     }
 
     /// Returns the floor in force.

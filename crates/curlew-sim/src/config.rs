@@ -62,6 +62,8 @@ pub struct Config {
     pub day_windows: Option<DayWindows>,
     /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
     pub block_retention_ms: Option<u64>,
+    /// Whether a sole gateway with an empty index admits payments before it has imported its log.
+    pub skips_logs: bool,
     /// The terms of the members that have any.
     pub void_terms: BTreeMap<MemberId, VoidTerms>,
     /// The ledger's first void window.
@@ -99,6 +101,7 @@ impl Config {
             schedule: Schedule::default(),
             day_windows: None,
             block_retention_ms: None,
+            skips_logs: false,
             void_terms: BTreeMap::new(),
             void_window: VoidWindow::default(),
             genesis_version: GENESIS_VERSION,

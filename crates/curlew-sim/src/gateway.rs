@@ -132,6 +132,8 @@ pub(crate) struct GatewayNode {
     pub router: Option<Router>,
     pub store: Arc<RecordingStore>,
     advice_log: AdviceLog,
+    /// When the background import takes the next chunk of a skipped log.
+    pub import_due_ms: u64,
     /// Whether any process has completed its index, and so may have granted advices.
     has_started: bool,
     /// It outlives the process, so that a member keeps its old policy across restarts.
@@ -210,11 +212,14 @@ impl Simulation {
         node.router = Some(Router::new(network.clone(), gateway, keys.current.clone()));
         let machine = Gateway::new(network, member, replicas, keys, node.get_index(), nonce);
         let terms = self.config.void_terms.get(&member).copied().unwrap_or_default();
+        let machine = machine.expect("a prefix of the writes is a valid index");
+        let max_position_count = if self.config.skips_logs { 0 } else { u64::MAX };
         node.machine =
-            Some(machine.expect("a prefix of the writes is a valid index").with_void_terms(terms));
+            Some(machine.with_void_terms(terms).with_max_imported_positions(max_position_count));
     }
 
     pub(crate) fn handle_gateway_input(&mut self, sender: NodeId, input: Input) {
+        self.advance_log_import(sender);
         let now_ms = self.get_local_time(sender);
         let node = self.gateways.get_mut(&sender).expect("the node is a gateway");
         let (machine, router) =

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use curlew_archiver::{Archiver, SegmentStore};
+use curlew_archiver::{Archiver, MemoryFiles, SegmentStore, SubjectIndex};
+use curlew_crypto::Digest;
 use curlew_ledger::server::{Archive, Server};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
@@ -22,7 +23,13 @@ pub(crate) struct ServerNode {
 impl Simulation {
     pub(crate) fn start_ledger_node(&mut self, firm: FirmId) {
         let height = self.get_served_height(firm, self.blocks().len() as u64);
-        let segments = SegmentStore::new(self.get_segment_files(firm));
+        let segments = {
+            // Spans of 4 blocks give a short run several levels.
+            let open = || SubjectIndex::open(Arc::<MemoryFiles>::default(), 4, Digest([firm.0; _]));
+            let subjects =
+                self.config.skips_logs.then(|| open().expect("files in memory never fail"));
+            SegmentStore::with_subjects(self.get_segment_files(firm), subjects)
+        };
         let host = SimulatedHost::new(self.consensus.chain.clone(), height);
         let host = Arc::new(host.with_segments(segments.clone()));
         let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));

@@ -44,6 +44,7 @@ mod restoration;
 mod scheduler;
 mod segment_faults;
 mod simulation;
+mod skipped_log;
 mod staleness;
 mod store;
 mod totals;

@@ -152,6 +152,7 @@ fn run_random_schedule(
     random.set_stream(1);
     let mut config =
         Config { planted_bug, replica_count, block_retention_ms, ..draw_config(seed, &mut random) };
+    config.skips_logs = block_retention_ms.is_some() && seed % 4 < 2;
     if extra == Extra::SlowHosts {
         config.auditor_counts.resize(12, 1);
     }

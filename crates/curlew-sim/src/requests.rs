@@ -81,6 +81,7 @@ impl Simulation {
         request: Request,
         purpose: Purpose,
     ) -> RequestHandle {
+        self.resolve_subjects(gateway, &request);
         let now_ms = self.get_local_time(gateway);
         let machine =
             self.get_gateway_node(gateway).machine.as_mut().expect("the gateway is running");

@@ -107,14 +107,16 @@ impl Reader<'_> {
                 .ledger
                 .index_writer
                 .index()
-                .get_payment(attempt.content_tag)
+                .get_attempt(payment.get_subject(), attempt.content_tag)
                 .map(|row| row.is_some()),
             _ => Ok(false),
         };
         match self.find_attempt(payment)? {
             Some(other) if other.content_tag != payment.content_tag && frees_id(&other)? => {
                 let tags = payment.iter_content_tags(self.keys);
-                let attempts = tags.map(|tag| self.find_transaction(tag, payment.payment.kind));
+                let attempts = tags.map(|tag| {
+                    self.find_transaction(payment.get_subject(), tag, payment.payment.kind)
+                });
                 let attempts = attempts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
                 let latest = attempts.max_by_key(|it| it.ordering.map_or(u64::MAX, |it| it.0));
                 Ok(latest.map(|attempt| Attempt { content_tag: payment.content_tag, ..attempt }))

@@ -30,6 +30,8 @@ impl Admitter<'_> {
         } else if !id_tags.iter().all(|&id_tag| shards.contains(Shard::from_id_tag(id_tag))) {
             return Ok(Err(Rejection::NotReady(FOREIGN_SHARD_REASON)));
         }
+        // A failed lookup rejects the request, so it precedes every change.
+        id_tags.iter().try_for_each(|&it| self.reader().find_payment(it).map(drop))?;
         let states = Result::from_iter(id_tags.iter().map(|&it| self.void_payment(now_ms, it)));
         self.submissions.payments.pipeline.stop_attempts(id_tags);
         states.map(Ok)

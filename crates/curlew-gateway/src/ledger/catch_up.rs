@@ -4,17 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use curlew_follower::FIRST_HEIGHT;
+use curlew_indexer::index::SessionRow;
+use curlew_indexer::skipped_log::SkippedLog;
 use curlew_indexer::{Import, IndexWriter};
 use curlew_messages::block::CertifiedEvent;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment::{BlobId, CertifiedSegment, SegmentReply, SegmentRequest};
-use curlew_messages::{FirmId, NodeId};
+use curlew_messages::{FirmId, NodeId, ProtocolVersion};
 use curlew_segments::verify_blobs;
 use tracing::info;
 
 use super::LedgerView;
 use super::sessions::Session;
 use crate::error::GatewayError;
+use crate::keys::{MemberKeys, parse_session_nonce};
 
 /// The most blocks of segments that an empty gateway replays.
 const MAX_EMPTY_REPLAY_COUNT: u64 = 256;
@@ -28,6 +31,10 @@ const FIRST_REQUEST_ID: u64 = 1 << 63;
 
 pub(crate) struct CatchUp {
     max_replay_count: u64,
+    /// With more positions, an empty index skips the member's log.
+    pub(crate) max_imported_position_count: u64,
+    /// Whether the index may have a skipped log without which the process must not open a session.
+    awaits_skipped_log: bool,
     /// Whether the index has rows of an unfinished import, so that it takes no block.
     is_required: bool,
     import: Option<Import>,
@@ -51,6 +58,8 @@ impl CatchUp {
                 0 => MAX_EMPTY_REPLAY_COUNT,
                 _ => MAX_REPLAY_COUNT,
             },
+            max_imported_position_count: u64::MAX,
+            awaits_skipped_log: true,
             is_required: writer.index().get_coverage()?.is_importing,
             import: None,
             connected_firms: BTreeSet::new(),
@@ -65,6 +74,10 @@ impl CatchUp {
     /// Whether the gateway must apply no block and open no session.
     pub(crate) fn is_importing(&self) -> bool {
         self.is_required
+    }
+
+    pub(crate) fn awaits_skipped_log(&self) -> bool {
+        self.awaits_skipped_log
     }
 
     fn get_source(&self) -> Option<FirmId> {
@@ -144,12 +157,52 @@ impl LedgerView {
                 return Err(GatewayError::Pruned { height });
             }
             info!(height, last_height = segment.header.last_height, "starting from a segment");
-            let import = Import::start(self.index_writer.index().clone(), self.member, segment)?;
+            // The other replicas serve the member meanwhile.
+            let may_skip_log = !self.is_replicated()
+                && segment.header.next_position > self.catch_up.max_imported_position_count;
+            let index = self.index_writer.index().clone();
+            let import = Import::start(index, self.member, segment, may_skip_log)?;
             (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
             self.catch_up.request = None;
         }
         self.request_blobs(now_ms, outbox);
         Ok(())
+    }
+
+    /// Ends the wait for a skipped log once it is imported, or if lookups of subjects can replace it.
+    pub(crate) fn check_skipped_log(&mut self, keys: &MemberKeys) -> Result<(), GatewayError> {
+        let index = self.index_writer.index();
+        if self.catch_up.awaits_skipped_log {
+            self.catch_up.awaits_skipped_log = match index.get_unimported_log()? {
+                // An empty gateway learns the member version only from the blocks after its import.
+                Some(log) => {
+                    self.is_replicated()
+                        || self.network.member_version() < ProtocolVersion::V4
+                        || self.needs_whole_log(&log, keys)?
+                }
+                None => false,
+            };
+        }
+        Ok(())
+    }
+
+    /// Whether `log` can have what no lookup of a subject returns: an orphaned batch, a group that keeps a former
+    /// key and takes further transactions, or a group whose key is missing.
+    fn needs_whole_log(&self, log: &SkippedLog, keys: &MemberKeys) -> Result<bool, GatewayError> {
+        let index = self.index_writer.index();
+        let sessions = index.scan_sessions(self.member, 0).collect::<Result<Vec<_>, _>>()?;
+        if sessions.iter().any(|it| parse_session_nonce(it.id.nonce).1 > 1) {
+            return Ok(true);
+        }
+        let (current, former): (Vec<SessionRow>, Vec<_>) = (sessions.into_iter()).partition(|it| {
+            parse_session_nonce(it.id.nonce).0 == parse_session_nonce(self.nonce).0
+        });
+        let rotation_position =
+            current.iter().map(|it| it.first_position).min().unwrap_or(u64::MAX);
+        let lacks_key =
+            |it: &SessionRow| keys.find_session_key(&self.network, self.member, it.id).is_err();
+        Ok(former.iter().any(lacks_key)
+            || !former.is_empty() && log.has_open_date_before(index, rotation_position)?)
     }
 
     /// Returns the latest offered segment that is certified, and whose floor is past the index. Before
@@ -218,6 +271,7 @@ impl LedgerView {
             (self.catch_up.import, self.catch_up.is_required) = (None, false);
             self.catch_up.max_replay_count = MAX_REPLAY_COUNT;
             let index = self.index_writer.index().clone();
+            self.catch_up.awaits_skipped_log = index.get_unimported_log()?.is_some();
             self.calendar = index.get_calendar()?;
             self.index_writer = IndexWriter::open(index)?;
             self.follower.restart_at(self.height(), outbox);

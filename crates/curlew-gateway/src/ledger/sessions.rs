@@ -114,6 +114,7 @@ impl LedgerView {
         if now_ms < self.ownership.claim_due_ms
             || !self.follower.is_synchronized(now_ms)
             || self.catch_up.is_importing()
+            || self.catch_up.awaits_skipped_log()
         {
             return;
         }

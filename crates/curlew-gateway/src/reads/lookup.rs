@@ -1,6 +1,7 @@
 //! The lookup of a payment's latest attempt.
 
 use curlew_api::PaymentState;
+use curlew_indexer::subjects::Subject;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::Shard;
 use curlew_rules::TransactionKind;
@@ -78,7 +79,7 @@ impl Reader<'_> {
         &self,
         payment: &TaggedPayment,
     ) -> Result<Option<Attempt>, GatewayError> {
-        Ok(self.find_transaction(payment.id_tag, payment.payment.kind)?.map(
+        Ok(self.find_transaction(payment.get_subject(), payment.id_tag, payment.payment.kind)?.map(
             |attempt @ Attempt { content_tag: tag, .. }| {
                 let is_equal = tag == payment.content_tag
                     || payment.find_content_key(self.keys, tag).is_some();
@@ -88,11 +89,12 @@ impl Reader<'_> {
     }
 
     pub(crate) fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
-        self.find_transaction(id_tag, TransactionKind::Payment)
+        self.find_transaction(Subject(id_tag), id_tag, TransactionKind::Payment)
     }
 
     pub(crate) fn find_transaction(
         &self,
+        subject: Subject,
         id_tag: Tag,
         kind: TransactionKind,
     ) -> Result<Option<Attempt>, GatewayError> {
@@ -106,7 +108,7 @@ impl Reader<'_> {
         if let Some(content_tag) = self.submissions.payments.pipeline.get_content_tag(id_tag) {
             return Ok(Some(create_pending(content_tag)));
         }
-        let Some(row) = self.ledger.index_writer.index().get_payment(id_tag)? else {
+        let Some(row) = self.ledger.index_writer.index().get_attempt(subject, id_tag)? else {
             return Ok(None);
         };
         if self.submissions.payments.unreported_acceptances.contains_key(&row.position) {

@@ -30,7 +30,9 @@ pub fn matches_previous_closing(
             let mut is_equal = true;
             for part in closing_parts {
                 let part = TaggedPayment::from_statement_part(network, keys, part);
-                let Some(row) = index.get_payment(part.id_tag)? else { continue 'revisions };
+                let Some(row) = index.get_attempt(part.get_subject(), part.id_tag)? else {
+                    continue 'revisions;
+                };
                 let state = index.get_batch(row.position)?.map(|it| it.get_state(row.position));
                 if state.is_some_and(|state| state.get_refusal_reason().is_some()) {
                     continue 'revisions;

@@ -73,6 +73,9 @@ async fn admit_by_present_view<B: GatewayBackend>(
     let items = prepare_items(gateway, body, readiness.clone().ok(), query, is_streamed).await;
     let ValidatedItems { mut payments, mut rejections, indices, payment_ids, is_array } =
         items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
+    if payments.iter().any(|it| !it.former_ids.is_empty()) {
+        gateway.await_backend(gateway.backend.resolve_former_ids(&payments)).await?;
+    }
     apply_reference_checks(gateway, &mut payments).await?;
     let errors = (indices.into_iter().zip(&payments))
         .filter_map(|(index, payment)| Some((index, payment.error.clone()?)));

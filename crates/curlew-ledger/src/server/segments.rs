@@ -42,7 +42,7 @@ pub(super) async fn answer_request<H: Host>(
 ) -> Option<Bytes> {
     let segments = host.segments().clone();
     let certification = match (&request, segments.get_served_segment()) {
-        (SegmentRequest::Blobs(_), _) | (_, None) => None,
+        (SegmentRequest::Blobs(_) | SegmentRequest::Subjects(_), _) | (_, None) => None,
         (_, Some(served)) => read_certification(&*host, served).await,
     };
     let reply = match request {
@@ -50,6 +50,11 @@ pub(super) async fn answer_request<H: Host>(
         SegmentRequest::Blobs(ids) => SegmentReply::Blobs(
             H::run_blocking(move || segments.read_compressed_blobs(peer, &ids)).await?,
         ),
+        SegmentRequest::Subjects(query) => {
+            let _permit = proof_queue.acquire_permit(peer).await;
+            let heights = H::run_blocking(move || segments.find_chunks(peer, &query)).await?;
+            heights.map_or(SegmentReply::Unindexed, SegmentReply::Subjects)
+        }
         SegmentRequest::Batches(positions) => {
             let _permit = proof_queue.acquire_permit(peer).await;
             let prove = move || certification.map(|it| segments.prove_batches(&it, &positions));

@@ -19,6 +19,7 @@ pub use self::batch::{
 pub use self::endorsement::{EndorsedVerdict, Endorsement, EndorsementRequest, RowVerdict};
 use crate::block::{CertifiedEvent, Event};
 use crate::certificate::SegmentProof;
+use crate::entry::Tag;
 use crate::{FirmId, codec};
 
 /// How many segments a ledger node builds and reports ahead of the certified ones.
@@ -27,6 +28,10 @@ pub const MAX_UNCERTIFIED_COUNT: u64 = 16;
 pub const MAX_SEGMENT_BLOCK_COUNT: u64 = 1024;
 /// The most blobs in one request or reply.
 pub const MAX_BLOB_COUNT: usize = 256;
+/// The most subjects in one [`SubjectQuery`].
+pub const MAX_SUBJECT_COUNT: usize = 1024;
+/// The most heights in its reply.
+pub const MAX_CHUNK_HEIGHT_COUNT: usize = 1 << 16;
 /// The most batch proofs in one request or reply.
 pub const MAX_BATCH_PROOF_COUNT: usize = 64;
 
@@ -136,6 +141,18 @@ pub enum SegmentRequest {
     ),
     /// Asks for the proof of the verdicts of a position.
     Proof(u64),
+    /// Asks which chunks of the requesting member's log have some subjects. From member version 4 on.
+    Subjects(SubjectQuery),
+}
+
+/// Selects the chunks of one member's log that have a transaction of one of some subjects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubjectQuery {
+    /// The last block of the segments to search.
+    pub height: u64,
+    /// The id tags of payments, and the subjects of statements.
+    #[serde(deserialize_with = "deserialize_bounded::<MAX_SUBJECT_COUNT, _, _>")]
+    pub subjects: Vec<Tag>,
 }
 
 /// The unverified reply to the [`SegmentRequest`] of the same name.
@@ -152,4 +169,10 @@ pub enum SegmentReply {
     ),
     /// `None` if the node's segments have no verdict for the position.
     Proof(Option<Box<SegmentProof>>),
+    /// The last heights of the segments with the selected chunks, ascending.
+    Subjects(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_CHUNK_HEIGHT_COUNT, _, _>")] Vec<u64>,
+    ),
+    /// The node has not indexed the segments of a [`SubjectQuery`] yet.
+    Unindexed,
 }

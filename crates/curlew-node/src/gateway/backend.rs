@@ -22,6 +22,8 @@ use curlew_indexer::holder_reports::get_holders;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::{add_reaudits, read_filtered_page};
 use curlew_indexer::policy_versions::list_policy_versions;
+use curlew_indexer::skipped_log::Unresolved;
+use curlew_indexer::subjects::Subject;
 use curlew_ledger_client::LedgerClient;
 use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::Tag;
@@ -62,6 +64,7 @@ pub(super) struct Backend {
     pub(super) policies: Arc<PolicyArchive>,
     pub(super) commitments: Arc<CommitmentCopy>,
     pub(super) backfill: Arc<super::backfill::Backfill>,
+    pub(super) lookups: Arc<super::skipped_log::Lookups>,
     pub(super) staleness: super::staleness::Staleness,
     pub(super) started_at: tokio::time::Instant,
 }
@@ -77,7 +80,9 @@ pub(super) async fn run_blocking<T: Send + 'static>(
         if curlew_lsm::is_corruption(&error) {
             return create_unavailable_error("the gateway has found a corrupt file and restarts");
         }
-        if error.kind() == curlew_ledger_client::RemoteBlobs::UNAVAILABLE {
+        if error.kind() == curlew_ledger_client::RemoteBlobs::UNAVAILABLE
+            || Unresolved::find_subject(&error).is_some()
+        {
             return BackendError::Unavailable(error.to_string());
         }
         BackendError::Internal(format!("cannot access the gateway's disk: {error}"))
@@ -150,6 +155,7 @@ impl Backend {
 
     pub(super) async fn find_payments(&self, id_tags: Vec<Tag>) -> ItemResults<PaymentState> {
         let requests = id_tags.iter().copied().map(Request::FindPayment).collect();
+        self.resolve_subjects(id_tags.iter().copied().map(Subject)).await?;
         self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
         let convert =
             |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
@@ -204,6 +210,13 @@ impl GatewayBackend for Backend {
         self.driver.changes.clone()
     }
 
+    async fn resolve_former_ids(&self, payments: &[NewPayment]) -> Result<(), BackendError> {
+        let ids = Vec::from_iter(payments.iter().flat_map(|new| &new.former_ids));
+        let derive_subject =
+            |id: &&String| Subject(derive_id_tag(&self.identity.network, &self.keys, id));
+        self.resolve_subjects(ids.iter().map(derive_subject)).await
+    }
+
     async fn check_references(
         &self,
         payments: &[NewPayment],
@@ -218,6 +231,10 @@ impl GatewayBackend for Backend {
         payments: Vec<NewPayment>,
         as_of: Option<u64>,
     ) -> Result<Submission, BackendError> {
+        let derive_subject = |new: &NewPayment| {
+            Subject(derive_id_tag(&self.identity.network, &self.keys, &new.payment_id))
+        };
+        self.resolve_subjects(payments.iter().map(derive_subject)).await?;
         let conflicts = former_payments::find_address_conflicts(self, &payments).await?;
         let possible_resends = former_payments::find_possible_resends(self, &payments).await?;
         let tag_payment = |new: NewPayment| TaggedPayment {
@@ -280,6 +297,9 @@ impl GatewayBackend for Backend {
         statements: Vec<BalanceStatement>,
         as_of: u64,
     ) -> Result<(Vec<Revision>, Submission), BackendError> {
+        let get_subject =
+            |it: &BalanceStatement| Subject::from_statement(it.settlement_date, it.currency);
+        self.resolve_subjects(statements.iter().map(get_subject)).await?;
         self.execute_statements(statements, as_of).await
     }
 
@@ -314,6 +334,7 @@ impl GatewayBackend for Backend {
         let derive_tag = |id: &String| derive_id_tag(&self.identity.network, &self.keys, id);
         let id_tags = Vec::from_iter(payment_ids.iter().map(derive_tag));
         let request = Request::VoidPayments(id_tags.clone());
+        self.resolve_subjects(id_tags.iter().copied().map(Subject)).await?;
         self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
         let convert = |_: &mut _, it| if let Response::Voided(it) = it { Some(it) } else { None };
         self.execute_request(request, convert).await

@@ -25,6 +25,7 @@ mod replica_links;
 mod requests;
 mod returns;
 mod sealed_transactions;
+mod skipped_log;
 mod staleness;
 mod storage;
 mod totals;
@@ -133,6 +134,7 @@ async fn serve_gateway(
     let mut gateway =
         Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?
             .with_size_class(config.size_class)
+            .with_max_imported_positions(config.import.max_position_count)
             .with_void_terms(curlew_messages::void::VoidTerms {
                 void_if_failed: config.void_if_failed,
                 voidable: config.voidable,
@@ -152,6 +154,7 @@ async fn serve_gateway(
     let http_metrics = HttpMetrics::register(&mut registry);
     let holder_metrics = holder_metrics::HolderMetrics::register(&mut registry);
     let staleness = staleness::Staleness::register(&mut registry);
+    let lookups = skipped_log::Lookups::register(&mut registry);
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
@@ -182,6 +185,7 @@ async fn serve_gateway(
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
         backfill: Arc::default(),
+        lookups,
         staleness,
         started_at: tokio::time::Instant::now(),
         identity,
@@ -192,6 +196,8 @@ async fn serve_gateway(
     let commitments_path = config.node.data_directory.join("commitments");
     tokio::spawn(compat::commitment_copy::maintain_copy(backend.clone(), commitments_path));
     tokio::spawn(backfill::run_backfill(backend.clone()));
+    let import_pause = Duration::from_millis(config.import.pause_ms);
+    tokio::spawn(skipped_log::import_skipped_log(backend.clone(), import_pause));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
     tokio::spawn(holder_metrics.refresh_counts(backend.clone()));
     tokio::spawn(staleness::observe_positions(backend.clone()));

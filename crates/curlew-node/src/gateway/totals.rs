@@ -87,5 +87,5 @@ pub(super) async fn compare_opening_balances(
     let compare_balances = move |index: &Index| {
         statements.iter().map(|it| matches_previous_closing(index, &network, &keys, it)).collect()
     };
-    backend.read_index(compare_balances).await
+    backend.read_subjects(compare_balances).await
 }

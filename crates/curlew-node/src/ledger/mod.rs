@@ -42,7 +42,7 @@ pub(crate) use self::history_marker::HistoryMarker;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
-use self::segments::{SegmentDirectory, run_backfill, run_pruning, serve_peer, start_archiver};
+use self::segments::{open_segments, run_backfill, run_pruning, serve_peer, start_archiver};
 use self::wall_clock::attest_time;
 use self::witness::WitnessDriver;
 use crate::advice_counters::start_counter_store;
@@ -76,7 +76,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let hooks = Hooks::start(&identity, directory)?;
     hooks.configure_consensus(&mut consensus_config);
     let policies = PolicyFiles::new(directory.join("policies"));
-    let segments = SegmentStore::new(Arc::new(SegmentDirectory(directory.join("segments"))));
+    let segments = open_segments(directory).context("cannot open the subject index")?;
     let (derived, served) = ((policies.clone(), segments.clone()), segments.clone());
     consensus_config.has_derived_data =
         Arc::new(move || derived.0.is_complete() && derived.1.is_complete());

@@ -1,14 +1,16 @@
 //! The files of a ledger node's segments, the thread of its archiver, and the backfill from its peers.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_archiver::{Archiver, BlockSource, MAX_FILE_BYTES, SegmentFiles, SegmentStore};
+use curlew_archiver::{
+    Archiver, BlockSource, MAX_FILE_BYTES, SegmentFiles, SegmentStore, SubjectIndex,
+};
 use curlew_consensus::Handle;
-use curlew_crypto::Keystore;
+use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
 use curlew_ledger::server::{Archive, Host};
 use curlew_messages::block::SignedResult;
@@ -26,8 +28,11 @@ const DOWNLOAD_COUNT: usize = 6;
 /// The bytes of a file in one response.
 const CHUNK_BYTES: usize = 1 << 20;
 
+/// The blocks of one file of the subject index.
+const SUBJECT_SPAN_LENGTH: u64 = 1024;
+
 /// Segment `n` is the file `<n / 10000>/<n>`.
-pub(super) struct SegmentDirectory(pub(super) PathBuf);
+struct SegmentDirectory(PathBuf);
 
 impl SegmentDirectory {
     fn get_path(&self, index: u64) -> PathBuf {
@@ -55,6 +60,19 @@ impl SegmentFiles for SegmentDirectory {
     fn write_file(&self, index: u64, content: Bytes) -> io::Result<()> {
         write_durably(&self.get_path(index), &content)
     }
+
+    fn remove_file(&self, index: u64) -> io::Result<()> {
+        ignore_missing(LabeledDisk.remove_file(&self.get_path(index))).map(drop)
+    }
+}
+
+/// Opens the segments and the subject index under the node's `data_directory`.
+pub(super) fn open_segments(data_directory: &Path) -> io::Result<Arc<SegmentStore>> {
+    let [segments, subjects] =
+        ["segments", "subjects"].map(|name| Arc::new(SegmentDirectory(data_directory.join(name))));
+    let subjects =
+        SubjectIndex::open(subjects, SUBJECT_SPAN_LENGTH, Digest(*Secret::generate().expose()))?;
+    Ok(SegmentStore::with_subjects(segments, Some(subjects)))
 }
 
 /// The archiver's access to the node. It does not need the runtime, which may stop first.

@@ -134,6 +134,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
             thread_count: get_default_thread_count(),
             size_class: SizeClass::DEFAULT,
             uplink_megabits_per_second: None,
+            import: Default::default(),
             void_if_failed: false,
             voidable: false,
             member_codes_file: None,

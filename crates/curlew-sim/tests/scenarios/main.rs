@@ -42,6 +42,7 @@ mod result_size;
 mod roster;
 mod segment_requests;
 mod shard_claims;
+mod skipped_logs;
 mod slow_firms;
 mod sparse_feeds;
 mod statements;

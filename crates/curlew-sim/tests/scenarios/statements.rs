@@ -34,7 +34,7 @@ fn start_filing() -> Simulation {
 }
 
 /// Returns the revision of the statement once it is accepted.
-fn complete_statement(simulation: &mut Simulation, closing_balance: i128) -> u16 {
+pub fn complete_statement(simulation: &mut Simulation, closing_balance: i128) -> u16 {
     for _ in 0..TIMEOUT_MS / 100 {
         let result = simulation.submit_statement(&create_statement(closing_balance));
         match result.filter(|result| result.status == PaymentStatus::Accepted) {

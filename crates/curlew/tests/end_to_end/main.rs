@@ -52,6 +52,7 @@ mod returns;
 mod roster_waits;
 mod screening;
 mod size_classes;
+mod skipped_log;
 mod statement_order;
 mod statements;
 mod totals;

@@ -38,6 +38,7 @@ impl Traffic {
                     self.blobs.extend(ids.iter().map(|id| (id.segment, u64::from(id.index))));
                 }
                 SegmentRequest::Latest => {}
+                SegmentRequest::Subjects(_) => panic!("a receiver has looked up a payment id"),
             },
             Message::SwapAdviceCounter(_)
             | Message::CollectCounter(_)

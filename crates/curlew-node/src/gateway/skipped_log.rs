@@ -1,0 +1,164 @@
+//! Looks payments up in the [skipped log](curlew_indexer::skipped_log), and imports that in the background.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use curlew_http::BackendError;
+use curlew_indexer::index::Index;
+use curlew_indexer::skipped_log::{SkippedLog, Unresolved};
+use curlew_indexer::subjects::Subject;
+use curlew_messages::ProtocolVersion;
+use curlew_messages::segment::MAX_SUBJECT_COUNT;
+use curlew_segments::{History, create_data_error};
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::backend::{Backend, create_unavailable_error};
+
+/// The chunks of one step, which are downloaded in a few round trips.
+const STEP_CHUNK_COUNT: usize = 256;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Joins the lookups of concurrent requests into one query at a time.
+#[derive(Default)]
+pub(super) struct Lookups {
+    /// Set once the index has the member's whole log for good.
+    is_finished: AtomicBool,
+    waiting_subjects: Mutex<BTreeSet<Subject>>,
+    query_lock: tokio::sync::Mutex<()>,
+    unimported_block_count: Gauge,
+}
+
+impl Lookups {
+    pub(super) fn register(registry: &mut Registry) -> Arc<Self> {
+        let lookups = Self::default();
+        registry.register(
+            "curlew_unimported_blocks",
+            "Blocks whose payments of the member the gateway has yet to import",
+            lookups.unimported_block_count.clone(),
+        );
+        Arc::new(lookups)
+    }
+}
+
+fn require_history(history: Option<&History>) -> io::Result<&History> {
+    history.ok_or_else(|| create_data_error("an index with a skipped log has no segment"))
+}
+
+impl Backend {
+    /// Makes the index answer for `subjects`. It returns at once unless a skipped log is being imported.
+    pub(super) async fn resolve_subjects(
+        &self,
+        subjects: impl IntoIterator<Item = Subject>,
+    ) -> Result<(), BackendError> {
+        let Lookups { is_finished, waiting_subjects, query_lock, .. } = &*self.lookups;
+        if is_finished.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let Some((_, mut subjects)) = self.list_unresolved(subjects.into_iter().collect()).await?
+        else {
+            return Ok(());
+        };
+        if self.driver.get_network().member_version() < ProtocolVersion::V4 {
+            return Err(create_unavailable_error(Unresolved::REASON));
+        }
+        waiting_subjects.lock().extend(&subjects);
+        let _guard = query_lock.lock().await;
+        subjects.append(&mut waiting_subjects.lock());
+        let Some((log, subjects)) = self.list_unresolved(subjects).await? else { return Ok(()) };
+        for subjects in Vec::from_iter(subjects).chunks(MAX_SUBJECT_COUNT) {
+            let subjects = BTreeSet::from_iter(subjects.iter().copied());
+            let heights = self.ledger.fetch_chunk_heights(log.create_query(&subjects)).await;
+            let heights = heights.ok_or_else(|| create_unavailable_error(Unresolved::REASON))?;
+            let (local, member) = (self.index.clone(), self.member);
+            self.read_history(move |_, history| {
+                SkippedLog::store_lookups(
+                    &local,
+                    member,
+                    require_history(history)?,
+                    &subjects,
+                    &heights,
+                )
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Calls `read` again for each subject that it lacks.
+    pub(super) async fn read_subjects<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Index) -> io::Result<T> + Clone + Send + 'static,
+    ) -> Result<T, BackendError> {
+        loop {
+            let read = read.clone();
+            let attempt = self.read_index(move |index| match read(index) {
+                Ok(value) => Ok(Ok(value)),
+                Err(error) => Unresolved::find_subject(&error).map(Err).ok_or(error),
+            });
+            match attempt.await? {
+                Ok(value) => return Ok(value),
+                Err(subject) => self.resolve_subjects([subject]).await?,
+            }
+        }
+    }
+
+    /// Returns those of `subjects` that need a query, unless there is none.
+    async fn list_unresolved(
+        &self,
+        mut subjects: BTreeSet<Subject>,
+    ) -> Result<Option<(SkippedLog, BTreeSet<Subject>)>, BackendError> {
+        self.read_index(move |index| {
+            let Some(log) = index.get_unimported_log()? else { return Ok(None) };
+            SkippedLog::retain_unresolved(index, &mut subjects)?;
+            Ok((!subjects.is_empty()).then_some((log, subjects)))
+        })
+        .await
+    }
+}
+
+/// Imports the log that the index has skipped or is about to skip, with a `pause` before each step.
+pub(super) async fn import_skipped_log(backend: Backend, pause: Duration) {
+    loop {
+        // No index skips its log once it has been complete.
+        let has_started = *backend.driver.has_complete_index.borrow();
+        match import_step(&backend, pause).await {
+            Ok(true) => continue,
+            Ok(false) if has_started => break,
+            Ok(false) => {}
+            Err(error) => warn!(%error, "cannot import the member's earlier payments"),
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    backend.lookups.is_finished.store(true, Ordering::Relaxed);
+}
+
+/// Returns whether the index had an unimported log.
+async fn import_step(backend: &Backend, pause: Duration) -> Result<bool, BackendError> {
+    let log = backend.read_index(Index::get_unimported_log).await?;
+    let block_count = log.as_ref().map_or(0, SkippedLog::count_unimported_blocks);
+    backend.lookups.unimported_block_count.set(block_count as i64);
+    if log.is_none() {
+        return Ok(false);
+    }
+    sleep(pause).await;
+    while backend.index.is_buffer_full() {
+        sleep(POLL_INTERVAL).await;
+    }
+    let (local, member) = (backend.index.clone(), backend.member);
+    let import = move |_: &Index, history: Option<&History>| {
+        let Some(log) = local.get_unimported_log()? else { return Ok(()) };
+        log.import_chunks(&local, member, require_history(history)?, STEP_CHUNK_COUNT)?;
+        if local.get_unimported_log()?.is_none() {
+            info!("the index has the member's whole log");
+        }
+        Ok(())
+    };
+    backend.read_history(import).await.map(|()| true)
+}
