@@ -39,15 +39,46 @@
 
 ## Measurements
 
-- `curlew-sim --voids --first-seed 1000 --seed-count 150`: 149 seeds keep every invariant; seed 1019 is below.
+- `curlew-sim --voids --first-seed 1000 --seed-count 150`: 149 seeds kept every invariant. Seed 1019 met [a missing stale row](bugs/0.4.0/missing-stale-row.md), which also occurs without voids.
 - With 40 members that each have one open group, a simulated checkpoint causes 294 requests and 241 replies for `exposure` (`checkpoint::sent_totals`).
+
+### Cost of 2% voids
+
+`benchmarks/measure.sh EXECUTABLE 20000:30:30` at 3c16ebf2, without LTO, alternately without and with `CLUSTER_OPTIONS=--voidable BENCH_OPTIONS='--void-fraction 0.02'`.
+The 32-core host was nearly saturated: the nodes took 27 to 28 cores. No verdict was wrong or missing, and all 12,000 voids of each run were in time.
+
+| run | p50 ms | p99 ms | CPU µs a payment | stolen s | void p50 and p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| none | 913 | 2,056 | 1,394 | 6 | |
+| 2% | 1,015 | 1,924 | 1,406 | 26 | 391, 996 |
+| none | 1,007 | 1,689 | 1,346 | 48 | |
+| 2% | 876 | 1,874 | 1,402 | 15 | 343, 770 |
+| none | 843 | 1,730 | 1,368 | 14 | |
+| 2% | 888 | 1,588 | 1,415 | 13 | 335, 713 |
+
+The target is 5%. The median CPU rose by 2.8%. The median p99 rose by 8% and its mean fell by 2%, while the runs without voids differ by 22%, so these runs
+cannot decide that target. In the simulator, a breach shows within 2 s of its payment becoming final, in one run each with a window of 15 and 30 s.
+
+### Removed defences
+
+One build had a switch for each of 34 defences of voids and returns, in the ledger, the gateway, the index, certificates and advices. The existing tests failed for 24.
+
+| removal that no test noticed | now |
+| --- | --- |
+| the ledger's check of the term `voidable`; separate batches for other terms; the limit of 128 events | scenarios |
+| the signature and the batch of a certificate's `void_window_ended` | a scenario that forges `final` |
+| a voided payment makes no report `stale` | a scenario |
+| the refusal of a certificate from within the window, by a gateway without its block. A voided payment then got a valid receipt. | an end-to-end test |
+| the wait for recency before a receipt says `voidable` | Untested. Its removal only delays the news of a void. |
+| the readiness check of a void's step; the finality of a statement's parts in the index | Untested: neither the void scenarios nor 12 seeds notice. |
+
+Two planted leaks, an immediate recency query in the check of a return and in the verification of a voided payment's advice, passed two versions of the traffic tests.
+Those compared the kinds of frames, and an idle gateway sends that kind too. `receiver_traffic.rs` now repeats each request 12 times and compares counts with an uninvolved
+member's: 84 and 168 queries against 7 with the leaks.
 
 ## Open
 
-- **The cost of voids at 20,000 payments/s is not measured.** The target is 5% of the p99 and the CPU with 2% voided. Compare `benchmarks/measure.sh` with and without
-  `CLUSTER_OPTIONS=--voidable BENCH_OPTIONS='--void-fraction 0.02'`.
-- Seed 1019 of `--voids` violates `CoveredOrStale`. That is K10, which also occurs without voids: see [its note](bugs/0.4.0/missing-stale-row.md).
+- The p99 with voids needs a host that is not saturated.
 - A batch is unsettled for segments until its window ends, so a mix of voidable and other members fragments the chunks of a segment. The cost is not measured.
-- The test of a receiver's traffic compares the kinds of frames, not their times, and verifies no advice.
-- Apart from the planted bug `EarlyVoid`, no defence was removed to see its test fail.
+- The traffic tests compare the kinds and counts of frames, not their times.
 - Nobody but the author has followed the gated flow of the member guide.

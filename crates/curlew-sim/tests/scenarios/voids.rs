@@ -120,6 +120,15 @@ fn group_whose_payments_are_all_voided_is_in_no_checkpoint() {
 }
 
 #[test]
+fn voided_payment_makes_no_report_stale() {
+    let mut simulation = start_with_limits(create_config(BOTH_TERMS, 1000));
+    complete_amount(&mut simulation, "failed", "9000000.01");
+    simulation.run_for(70_000);
+    assert_eq!(simulation.read_day_report(OTHER_MEMBER, DATE).verdicts, []);
+    assert_clean(simulation);
+}
+
+#[test]
 fn checkpoint_waits_for_the_window_and_a_third_of_the_interval() {
     let mut simulation = start_with_limits(create_config(VOIDABLE, 15_000));
     let mut ordering_times = Vec::new();
@@ -153,8 +162,10 @@ fn breach_shows_within_sixty_seconds_of_becoming_final_and_a_voided_one_never() 
         (0..8).for_each(|_| run_second(&mut simulation));
         let position =
             complete_amount(&mut simulation, "a", "2000000.01").1.get_position().unwrap();
+        let deadline_ms = simulation.now_ms() + TIMEOUT_MS;
         while get_listed_finality(&simulation, MEMBER, position) != Some(Finality::Final) {
             assert!(!has_breach(&simulation), "window of {window_ms} ms");
+            assert!(simulation.now_ms() < deadline_ms, "the payment is not final");
             run_second(&mut simulation);
         }
         let final_ms = simulation.now_ms() - 1000;
@@ -162,7 +173,6 @@ fn breach_shows_within_sixty_seconds_of_becoming_final_and_a_voided_one_never() 
             run_second(&mut simulation);
             assert!(simulation.now_ms() - final_ms <= 60_000, "window of {window_ms} ms");
         }
-        println!("window of {window_ms} ms: {} ms to the breach", simulation.now_ms() - final_ms);
         assert_clean(simulation);
     }
 }
@@ -270,21 +280,32 @@ fn tombstones_and_payments_are_ordered_in_one_block() {
     assert_clean(simulation);
 }
 
-/// Returns a chain whose first batch is voidable, and has two payments and a part of a statement.
-fn order_voidable_batch() -> Chain {
-    let mut chain = Chain::with_sessions();
-    let statement = TransactionKind::Statement { revision: 0, part: StatementPart::OpeningLow };
-    let records = [TransactionKind::Payment, TransactionKind::Payment, statement].map(|kind| {
+fn build_submission(sequence: u64, kinds: &[TransactionKind], void_terms: VoidTerms) -> EntryBody {
+    let build_record = |&kind| {
         let terms =
             PublicTerms { kind, currency: EUR, settlement_date: DATE, size_class: SizeClass::Two };
         let (id_tag, content_tag, commitment) = (Tag([0; 16]), Tag([0; 16]), Digest([0; 32]));
         TransactionRecord { id_tag, content_tag, terms, commitment }
-    });
-    let (session, sequence, sequence_floor, policy_version, records) = (1, 0, 0, 1, records.into());
+    };
+    let (session, sequence_floor, policy_version) = (1, 0, 1);
+    let records = kinds.iter().map(build_record).collect();
     let submission =
         Submission { member: MEMBER, session, sequence, sequence_floor, policy_version, records };
-    let entry = chain.fixture.sign_entry(EntryBody::from_submission(submission, VOIDABLE));
-    chain.execute_block(40, &[entry]);
+    EntryBody::from_submission(submission, void_terms)
+}
+
+/// Executes a block with `bodies`, and returns its events.
+fn execute_entries(chain: &mut Chain, bodies: impl IntoIterator<Item = EntryBody>) -> Vec<Event> {
+    let entries = Vec::from_iter(bodies.into_iter().map(|it| chain.fixture.sign_entry(it)));
+    chain.execute_block(40, &entries).events
+}
+
+/// Returns a chain whose first batch is voidable, and has two payments and a part of a statement.
+fn order_voidable_batch() -> Chain {
+    let mut chain = Chain::with_sessions();
+    let statement = TransactionKind::Statement { revision: 0, part: StatementPart::OpeningLow };
+    let kinds = [TransactionKind::Payment, TransactionKind::Payment, statement];
+    execute_entries(&mut chain, [build_submission(0, &kinds, VOIDABLE)]);
     chain
 }
 
@@ -306,6 +327,60 @@ fn ledger_voids_only_own_payments_once_and_within_the_window() {
     assert_eq!(request_void(&mut chain, MEMBER, &[0]), [0; 0]);
     chain.advance_time(&[1000; 20]);
     assert_eq!(request_void(&mut chain, MEMBER, &[1]), [0; 0]);
+}
+
+#[test]
+fn each_submission_of_a_block_keeps_its_own_terms() {
+    let mut chain = Chain::with_sessions();
+    let all_terms = [VoidTerms { void_if_failed: true, voidable: false }, VOIDABLE];
+    let bodies = (0..)
+        .zip(all_terms)
+        .map(|(sequence, terms)| build_submission(sequence, &[TransactionKind::Payment], terms));
+    let events = execute_entries(&mut chain, bodies).into_iter();
+    let actual = events.filter_map(|it| {
+        if let Event::Ordered(batch) = it { Some(batch.void_terms()) } else { None }
+    });
+    assert_eq!(Vec::from_iter(actual), all_terms);
+    assert_eq!(request_void(&mut chain, MEMBER, &[0]), [0; 0], "the first batch is not voidable");
+}
+
+#[test]
+fn block_has_at_most_128_voids_of_a_member_and_a_repetition_gets_the_others() {
+    let mut chain = Chain::with_sessions();
+    let kinds = [TransactionKind::Payment; 32];
+    execute_entries(&mut chain, (0..5).map(|it| build_submission(it, &kinds, VOIDABLE)));
+    let build_request = |start| {
+        let batches = (start..start + 32).map(|index| (1, IndexSet::from_iter([index]))).collect();
+        EntryBody::Void(VoidRequest { member: MEMBER, batches })
+    };
+    for expected in [128, 32] {
+        let events = execute_entries(&mut chain, (0..160).step_by(32).map(build_request));
+        assert_eq!(events.iter().filter(|it| matches!(it, Event::Voided { .. })).count(), expected);
+    }
+}
+
+#[test]
+fn certificate_of_a_voided_payment_is_final_with_no_other_end_of_a_window() {
+    let mut simulation = start_with_limits(create_config(VOIDABLE, 2000));
+    let (payment, voided) = complete_amount(&mut simulation, "a", "5.00");
+    complete_void(&mut simulation, payment);
+    let kept = complete_amount(&mut simulation, "b", "5.00").1;
+    simulation.run_for(5000);
+    let [mut forged, other] = [voided, kept].map(|state| {
+        simulation.request_certificate(OTHER_MEMBER, state.get_position().unwrap()).unwrap()
+    });
+    let genesis = simulation.fixture().network.genesis();
+    assert_eq!(forged.verify(genesis).unwrap().finality, Some(Finality::Voided));
+    forged.claims.finality = Some(Finality::Final);
+    let Event::VoidWindowEnded { voided, .. } =
+        &mut forged.proof.window_end.as_mut().unwrap().event
+    else {
+        panic!("expected the end of a window")
+    };
+    *voided = IndexSet::default();
+    assert!(forged.verify(genesis).is_err(), "a changed event");
+    forged.proof.window_end = other.proof.window_end;
+    assert!(forged.verify(genesis).is_err(), "the event of another batch");
 }
 
 #[test]

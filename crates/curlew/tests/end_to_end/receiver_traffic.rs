@@ -1,9 +1,9 @@
-//! Neither a void nor a return makes a receiver send a kind of frame that an uninvolved member does not send.
+//! Neither a check, a void nor a return makes a receiver send more than an uninvolved member sends in the same period.
 //!
-//! A timeout can make any gateway send a further kind, so each test repeats its steps until one repetition has
-//! none. A frame that the steps cause is in every repetition.
+//! A timeout can make any gateway send further frames, so each test repeats its steps until one trial has none.
+//! Frames that the steps cause are in every trial.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
@@ -14,17 +14,21 @@ use tokio::runtime::Runtime;
 use crate::harness::{Execution, TIMEOUT, TestCluster, wait_until};
 use crate::voids::{DATE, start_cluster};
 
+const LEDGER_NODE_COUNT: usize = 7;
+/// How often a trial sends a request, so that one further query for each exceeds the tolerance of the counts.
+const REPETITION_COUNT: usize = 12;
+
+type KindCounts = BTreeMap<String, usize>;
+
 /// A gateway that logs its frames and its requests to ledger nodes.
 struct TracedGateway {
     client: Client,
     runtime: Runtime,
     log_file: PathBuf,
-    /// The length of the log when the gateway was ready.
-    ready_length: usize,
 }
 
-/// Returns the role of the recipient and the type of each frame in `log`, and the type of each request.
-fn list_kinds(log: &str) -> BTreeSet<String> {
+/// Counts the frames in `log` by the role of the recipient and their type, and the requests by their type.
+fn count_kinds(log: &str) -> KindCounts {
     let describe_frame = |line: &str| {
         let role = line.split_once("gateway_frames: peer=")?.1.split('(').next()?;
         Some(format!("{role} {}", line.split_once("tag=")?.1.split(' ').next()?))
@@ -32,7 +36,12 @@ fn list_kinds(log: &str) -> BTreeSet<String> {
     let describe_request =
         |line: &str| Some(format!("request {}", line.split_once("ledger_requests: ")?.1.get(..2)?));
     let complete_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-    complete_lines.filter_map(|it| describe_frame(it).or_else(|| describe_request(it))).collect()
+    let mut counts = KindCounts::new();
+    for kind in complete_lines.filter_map(|it| describe_frame(it).or_else(|| describe_request(it)))
+    {
+        *counts.entry(kind).or_default() += 1;
+    }
+    counts
 }
 
 /// Restarts the gateways of m01, m02 and m03 with traces.
@@ -43,9 +52,8 @@ fn trace_gateways(cluster: &TestCluster) -> [TracedGateway; 3] {
     Execution::from_command(start.env("CURLEW_LOG", filter)).expect_success();
     ["m01", "m02", "m03"].map(|member| {
         let log_file = cluster.get_path(format!("cluster/nodes/{member}/node.log"));
-        let ready_length = fs::read(&log_file).unwrap().len();
         let (client, runtime) = (cluster.create_client(member), Runtime::new().unwrap());
-        TracedGateway { client, runtime, log_file, ready_length }
+        TracedGateway { client, runtime, log_file }
     })
 }
 
@@ -54,23 +62,27 @@ impl TracedGateway {
         fs::read_to_string(&self.log_file).unwrap()
     }
 
-    /// Returns the kinds from the start of `action` up to a frame after its end.
-    fn record_kinds(&self, action: impl FnOnce()) -> BTreeSet<String> {
+    /// Returns the kinds from the start of `action` up to a frame or request after its end.
+    fn record_kinds(&self, action: impl FnOnce()) -> KindCounts {
         let start = self.read_log().len();
         action();
         let end = self.read_log().len();
-        let has_later_frame = |log: &String| log[end..].contains("gateway_frames");
+        let has_later_frame = |log: &String| log[end..].contains("TRACE");
         let log = wait_until("the trace has a later frame", || {
             Some(self.read_log()).filter(has_later_frame)
         });
-        list_kinds(&log[start..])
+        count_kinds(&log[start..])
     }
 
-    /// Whether the gateway has sent each of `kinds` since it was ready.
-    fn has_sent(&self, kinds: &BTreeSet<String>) -> bool {
-        let other_kinds = kinds - &list_kinds(&self.read_log()[self.ready_length..]);
-        println!("kinds that {} has not sent: {other_kinds:?}", self.client.get_member());
-        other_kinds.is_empty()
+    /// Whether the gateway sends, during `action`, only kinds that `other` sends meanwhile, and about as many.
+    fn sends_no_more_than(&self, other: &Self, action: impl FnOnce()) -> bool {
+        let mut actual = KindCounts::new();
+        let expected = other.record_kinds(|| actual = self.record_kinds(action));
+        println!("{} has sent {actual:?}, expected {expected:?}", self.client.get_member());
+        // The two gateways' timers differ in phase and drift.
+        let get_limit =
+            |kind| expected.get(kind).map_or(0, |it| it + it / 4 + 2 * LEDGER_NODE_COUNT);
+        actual.iter().all(|(kind, &count)| count <= get_limit(kind))
     }
 
     fn build_payment(
@@ -119,16 +131,17 @@ fn receiver_of_a_voided_payment_sends_what_an_uninvolved_member_sends() {
     let cluster = start_cluster("--voidable --void-window 30s");
     let [sender, receiver, uninvolved] = trace_gateways(&cluster);
     let mut ids = (0..).map(|it| it.to_string());
-    wait_until("the receiver has sent no further kind", || {
+    let mut send_and_void = || {
         let id = ids.next().unwrap();
-        let kinds = receiver.record_kinds(|| {
-            let advice = sender.send_payment(sender.build_payment(&id, "m02", None));
-            receiver.wait_for_finality(&advice, Finality::Voidable);
-            sender.runtime.block_on(sender.client.void_payments(&[&id], TIMEOUT)).unwrap();
-            receiver.wait_for_finality(&advice, Finality::Voided);
-        });
-        uninvolved.has_sent(&kinds).then_some(())
+        let advice = sender.send_payment(sender.build_payment(&id, "m02", None));
+        receiver.wait_for_finality(&advice, Finality::Voidable);
+        sender.runtime.block_on(sender.client.void_payments(&[&id], TIMEOUT)).unwrap();
+        (0..REPETITION_COUNT).for_each(|_| receiver.wait_for_finality(&advice, Finality::Voided));
+    };
+    wait_until("the receiver has sent nothing further", || {
+        receiver.sends_no_more_than(&uninvolved, &mut send_and_void).then_some(())
     });
+    assert!(!sender.sends_no_more_than(&uninvolved, send_and_void), "the trace shows the sender");
 }
 
 #[test]
@@ -137,34 +150,44 @@ fn return_has_the_traffic_of_a_payment_at_its_sender_and_none_at_its_receiver() 
     let [receiver, returner, uninvolved] = trace_gateways(&cluster);
     let advice = receiver.send_payment(receiver.build_payment("a", "m02", None));
     returner.wait_for_finality(&advice, Finality::Final);
+    // Every member that has sent a payment fetches its totals after each checkpoint.
+    uninvolved.send_payment(uninvolved.build_payment("a", "m01", None));
 
-    wait_until("a rejected return and the check of a valid one have sent no further kind", || {
-        let kinds = returner.record_kinds(|| {
-            let TracedGateway { client, runtime, .. } = &returner;
-            let [invalid, valid] =
-                ["b", "a"].map(|it| returner.build_payment("r", "m01", Some(it)));
-            runtime
-                .block_on(client.submit_payments(vec![invalid], Wait::Verdict, TIMEOUT))
-                .unwrap_err();
-            runtime.block_on(client.check_payments(&[&valid])).unwrap().remove(0).unwrap();
-        });
-        uninvolved.has_sent(&kinds).then_some(())
+    let check_and_reject = || {
+        let TracedGateway { client, runtime, .. } = &returner;
+        let [invalid, valid, ordinary] =
+            [Some("b"), Some("a"), None].map(|it| returner.build_payment("r", "m01", it));
+        runtime
+            .block_on(client.submit_payments(vec![invalid], Wait::Verdict, TIMEOUT))
+            .unwrap_err();
+        let checks = runtime.block_on(client.check_payments(&[&valid, &ordinary])).unwrap();
+        assert!(checks.iter().all(Result::is_ok), "{checks:?}");
+    };
+    wait_until("checks and a rejected return have sent nothing further", || {
+        returner
+            .sends_no_more_than(&uninvolved, || {
+                (0..REPETITION_COUNT).for_each(|_| check_and_reject())
+            })
+            .then_some(())
     });
 
     let mut ids = (0..).map(|it| it.to_string());
-    let mut send_return =
-        || returner.send_payment(returner.build_payment(&ids.next().unwrap(), "m01", Some("a")));
-    wait_until("the receiver has sent no further kind", || {
-        let kinds =
-            receiver.record_kinds(|| receiver.wait_for_finality(&send_return(), Finality::Final));
-        uninvolved.has_sent(&kinds).then_some(())
+    let mut send_payment = |sender: &TracedGateway, original_id| {
+        sender.send_payment(sender.build_payment(&ids.next().unwrap(), "m01", original_id))
+    };
+    wait_until("the receiver has sent nothing further", || {
+        let receive = || {
+            let advice = send_payment(&returner, Some("a"));
+            (0..REPETITION_COUNT)
+                .for_each(|_| receiver.wait_for_finality(&advice, Finality::Final));
+        };
+        receiver.sends_no_more_than(&uninvolved, receive).then_some(())
     });
-
-    let kinds = returner.record_kinds(|| drop(send_return()));
-    assert!(!uninvolved.has_sent(&kinds), "the trace shows a submission");
-    let mut other_ids = (0..).map(|it| it.to_string());
-    wait_until("a return has sent only the kinds of a payment", || {
-        uninvolved.send_payment(uninvolved.build_payment(&other_ids.next().unwrap(), "m01", None));
-        uninvolved.has_sent(&returner.record_kinds(|| drop(send_return()))).then_some(())
+    wait_until("a return has sent no more than a payment", || {
+        let send_both = || {
+            send_payment(&returner, Some("a"));
+            send_payment(&uninvolved, None);
+        };
+        returner.sends_no_more_than(&uninvolved, send_both).then_some(())
     });
 }

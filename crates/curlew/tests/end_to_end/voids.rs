@@ -123,6 +123,8 @@ fn voided_payment_gets_no_receipt_from_an_advice_without_its_certificate() {
     let rows = ["a,m01,m02,C1,90", "b,m01,m02,LISTED1,70", "c,m01,m02,C1,10"];
     write_payments(&cluster, "p.csv", &rows);
     cluster.run_command("submit p.csv --wait").expect_success();
+    let early = cluster.run_command("advice create p.csv --payment-id c").expect_success();
+    cluster.write_file("early.json", early);
     cluster.write_file("v.csv", "member,payment_id\nm01,c\n");
     assert_eq!(run_and_select(&cluster, "void v.csv", &["finality"]), json!([["voided"]]));
     let mut advices = cluster.run_command("advice create p.csv --all --member m01").expect_json();
@@ -138,6 +140,7 @@ fn voided_payment_gets_no_receipt_from_an_advice_without_its_certificate() {
     let execution = cluster.run_command("advice verify advices.json --idempotency-key k");
     let rows: Vec<Value> = serde_json::from_str(&execution.stdout).unwrap();
     assert_eq!(json!(select_columns(&rows, &["valid"])), json!([[true], [false], [false]]));
+    cluster.run_command("advice verify early.json").expect_error(&["from within the void window"]);
 }
 
 #[test]
