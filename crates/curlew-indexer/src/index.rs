@@ -131,6 +131,10 @@ pub struct Cursor {
 
 impl Stored<'_> for Cursor {
     const FORMAT_VERSION: u8 = 2;
+
+    fn estimate_length(&self) -> usize {
+        1024
+    }
 }
 
 /// A batch of the member whose payment rows are not written yet.
@@ -188,6 +192,10 @@ pub struct PaymentRow {
 
 impl Stored<'_> for PaymentRow {
     const FORMAT_VERSION: u8 = 1;
+
+    fn estimate_length(&self) -> usize {
+        size_of::<Self>()
+    }
 }
 
 /// A revision of a statement of which the ledger has ordered a part.

@@ -39,9 +39,10 @@ pub struct IndexWriter {
     index: Index,
     /// The position in the ledger up to which events are applied.
     pub cursor: Cursor,
-    cache: BTreeMap<u64, BatchRecord>,
+    /// A record has about 900 bytes, and a removal shifts up to 11 values.
+    cache: BTreeMap<u64, Box<BatchRecord>>,
     /// The records that have left `cache`, and that voids can still change.
-    voidable_records: BTreeMap<u64, BatchRecord>,
+    voidable_records: BTreeMap<u64, Box<BatchRecord>>,
     changed_batches: BTreeSet<u64>,
     unwritten_rows: Vec<Row>,
     /// The time of the current block, and the terms of its remaining batches.
@@ -149,7 +150,7 @@ impl IndexWriter {
                 let terms = self.annotation.1.next().unwrap_or_default();
                 self.date_ranges.add_batch(&self.index, batch, &terms, &mut self.unwritten_rows)?;
                 let record = create_record(block, batch, self.annotation.0, terms);
-                self.cache.insert(batch.first_position, record);
+                self.cache.insert(batch.first_position, Box::new(record));
                 batch.first_position
             }
             Event::Annotated(ref annotation) => {
@@ -335,13 +336,13 @@ impl IndexWriter {
         for batch in batches {
             let records =
                 if batch.has_all_verdicts() { &mut self.voidable_records } else { &mut self.cache };
-            records.insert(batch.first_position, batch);
+            records.insert(batch.first_position, Box::new(batch));
         }
     }
 
     /// Returns the batches that were loaded or changed since the opening, and are not closed.
     pub(crate) fn list_unclosed_batches(&self) -> impl Iterator<Item = &BatchRecord> {
-        self.cache.values().filter(|record| !record.is_closed)
+        self.cache.values().map(Box::as_ref).filter(|record| !record.is_closed)
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
@@ -396,7 +397,7 @@ impl IndexWriter {
             Entry::Occupied(cached) => cached.into_mut(),
             Entry::Vacant(vacant) => match self.voidable_records.remove(&batch) {
                 Some(record) => vacant.insert(record),
-                None => vacant.insert(load_batch(&self.index, batch)?),
+                None => vacant.insert(Box::new(load_batch(&self.index, batch)?)),
             },
         };
         self.changed_batches.insert(batch);

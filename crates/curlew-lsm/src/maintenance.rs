@@ -120,12 +120,12 @@ impl Store {
         let (start, end) = (inputs[0].footer.start, inputs[inputs.len() - 1].footer.end);
         let mut writer = RunWriter::create(&self.directories, start)?;
         for entry in merge_entries(cursors) {
-            let entry @ (key, value) = &entry?;
+            let (key, value) = &entry?;
             if let Some(pacer) = &mut pacer {
                 pacer.record_progress(key.len() + value.len(), || writer.sync_data())?;
             }
             if is_needed.as_ref().is_none_or(|is_needed| is_needed(key[0], value)) {
-                writer.add_entry(entry)?;
+                writer.add_entry(key, value)?;
             }
         }
         let merged = Arc::new(writer.finish_run(Some(end))?);

@@ -206,7 +206,7 @@ mod tests {
     fn read_error_is_no_corruption_and_keeps_the_file() {
         let directory = tempfile::tempdir().unwrap();
         let start = Version { flush_count: 0, digest: Digest([0; 32]) };
-        let entries = [Ok(("key".into(), "value".into()))].into_iter();
+        let entries = [("key", "value")].into_iter();
         let mut run = write_run(&[directory.path().into()], start, entries).unwrap();
         let path = run.copies[0].0.clone();
         // A read from a write-only descriptor fails with EBADF.

@@ -33,7 +33,8 @@ const MAX_BUFFER_BYTES: usize = 8 * FLUSH_BYTES;
 type Key = SmallVec<[u8; 24]>;
 
 /// Unflushed entries by table. A write copies a table that a scan refers to.
-type Buffer = BTreeMap<u8, Arc<BTreeMap<Key, Bytes>>>;
+type Buffer = BTreeMap<u8, Arc<BufferedTable>>;
+type BufferedTable = BTreeMap<Key, Vec<u8>>;
 
 /// Its lock is never held during I/O.
 #[derive(Default)]
@@ -58,10 +59,7 @@ impl State {
     }
 
     /// Returns the unflushed entries of `table`, oldest first.
-    fn list_buffers(
-        &self,
-        table: u8,
-    ) -> impl DoubleEndedIterator<Item = &Arc<BTreeMap<Key, Bytes>>> {
+    fn list_buffers(&self, table: u8) -> impl DoubleEndedIterator<Item = &Arc<BufferedTable>> {
         [&self.flushing, &self.buffer].into_iter().filter_map(move |buffer| buffer.get(&table))
     }
 }
@@ -157,7 +155,7 @@ impl Store {
         let key = build_key(table, key);
         let state = self.state.lock();
         if let Some(value) = state.list_buffers(table).rev().find_map(|buffer| buffer.get(&key)) {
-            return Ok(Some(value.clone()));
+            return Ok(Some(Bytes::copy_from_slice(value)));
         }
         let runs = state.runs.clone();
         drop(state);
@@ -211,7 +209,7 @@ impl Store {
         for (table, key, value) in rows {
             state.buffer_bytes += key.len() + value.len();
             let entries = Arc::make_mut(state.buffer.entry(table).or_default());
-            if let Some(replaced) = entries.insert(build_key(table, &key), value.into()) {
+            if let Some(replaced) = entries.insert(build_key(table, &key), value) {
                 state.buffer_bytes -= key.len() + replaced.len();
             }
         }
@@ -252,7 +250,7 @@ impl Store {
         state.flushed_bytes = state.count_written_bytes();
         (state.flushing, state.buffer_bytes) = (buffer.clone(), 0);
         drop(state);
-        let entries = buffer.values().flat_map(|entries| entries.iter()).map(convert_entry);
+        let entries = buffer.values().flat_map(|entries| entries.iter());
         let result = write_run(&self.directories, start, entries);
         *version = result.as_ref().map(|run| run.footer.end).map_err(io::Error::to_string);
         let run = result?;
@@ -302,18 +300,14 @@ fn build_key(table: u8, key: &[u8]) -> Key {
     prefixed
 }
 
-fn convert_entry((key, value): (&Key, &Bytes)) -> io::Result<Entry> {
-    Ok((Bytes::copy_from_slice(key), value.clone()))
-}
-
 fn scan_buffer(
-    entries: Arc<BTreeMap<Key, Bytes>>,
+    entries: Arc<BufferedTable>,
     first_key: Key,
 ) -> impl Iterator<Item = io::Result<Entry>> {
     let mut start = Bound::Included(first_key);
     std::iter::from_fn(move || {
-        let entry = entries.range::<Key, _>((start.as_ref(), Bound::Unbounded)).next()?;
-        start = Bound::Excluded(entry.0.clone());
-        Some(convert_entry(entry))
+        let (key, value) = entries.range::<Key, _>((start.as_ref(), Bound::Unbounded)).next()?;
+        start = Bound::Excluded(key.clone());
+        Some(Ok((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))))
     })
 }

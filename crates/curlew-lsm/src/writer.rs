@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 
 use curlew_disk::{Disk, SystemDisk, ignore_missing};
 
-use crate::Entry;
 use crate::error::add_path;
 use crate::filter::{build_filter, hash_key};
 use crate::footer::{Footer, TEMPORARY_EXTENSION, Version};
@@ -27,11 +26,11 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) fn write_run(
     directories: &[PathBuf],
     start: Version,
-    entries: impl Iterator<Item = io::Result<Entry>>,
+    entries: impl Iterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
 ) -> io::Result<Run> {
     let mut writer = RunWriter::create(directories, start)?;
-    for entry in entries {
-        writer.add_entry(&entry?)?;
+    for (key, value) in entries {
+        writer.add_entry(key.as_ref(), value.as_ref())?;
     }
     writer.finish_run(None)
 }
@@ -51,7 +50,7 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Adds an entry whose key follows all earlier ones.
-    pub(crate) fn add_entry(&mut self, (key, value): &Entry) -> io::Result<()> {
+    pub(crate) fn add_entry(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
         self.tree.key_hashes.push(hash_key(key));
         self.tree.append_entry(0, key, value)
     }

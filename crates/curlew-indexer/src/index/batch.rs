@@ -65,6 +65,11 @@ pub struct BatchRecord {
 
 impl Stored<'_> for BatchRecord {
     const FORMAT_VERSION: u8 = 2;
+
+    fn estimate_length(&self) -> usize {
+        // Two digests, the small fields, and the bitmaps of the acceptances and the verdicts.
+        144 + self.size / 2
+    }
 }
 
 impl BatchRecord {
