@@ -79,6 +79,11 @@ pub trait KeyValueStore: Send + Sync {
         Ok(())
     }
 
+    /// Like [`Self::prefetch`], if the store can tell without I/O that it lacks `key`. Returns whether it can.
+    fn prefetch_absence(&self, _table: Table, _key: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the keys from `first_key` on with their values, in ascending order.
     fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_>;
 
@@ -287,6 +292,11 @@ impl Index {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `id_tag` is new and needs no [`Self::prefetch_payments`]. It performs no I/O.
+    pub fn prefetch_new_payment(&self, id_tag: Tag) -> bool {
+        self.0.prefetch_absence(Table::Payments, &id_tag.0)
     }
 
     /// Returns the sessions of `member` from `first_number` on.

@@ -52,20 +52,21 @@ impl Run {
         self.footer.root.page.offset + self.footer.root.page.length as u64
     }
 
-    pub(crate) fn get_value(
+    /// Returns the value of `key`, from the pages and filters that `load_page` supplies.
+    pub(crate) fn get_value<E>(
         &self,
-        cache: &PageCache,
         key: &[u8],
         key_hash: u64,
-    ) -> io::Result<Option<Bytes>> {
+        load_page: impl Fn(Pointer) -> Result<Bytes, E>,
+    ) -> Result<Option<Bytes>, E> {
         let mut subtree = self.footer.root;
         loop {
             if let Some(filter) = subtree.filter
-                && !may_contain(&self.load_page(Some(cache), filter)?, key_hash)
+                && !may_contain(&load_page(filter)?, key_hash)
             {
                 return Ok(None);
             }
-            let page = Page(self.load_page(Some(cache), subtree.page)?);
+            let page = Page(load_page(subtree.page)?);
             let index = page.find_index(key);
             if index == page.len() {
                 return Ok(None);
@@ -104,7 +105,11 @@ impl Run {
         })
     }
 
-    fn load_page(&self, cache: Option<&PageCache>, pointer: Pointer) -> io::Result<Bytes> {
+    pub(crate) fn load_page(
+        &self,
+        cache: Option<&PageCache>,
+        pointer: Pointer,
+    ) -> io::Result<Bytes> {
         let Some(cache) = cache else { return self.read_page(pointer) };
         match cache.get(&pointer.digest) {
             Some(page) => Ok(page),

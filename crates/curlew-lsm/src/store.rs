@@ -18,6 +18,7 @@ use crate::error::{Corruption, add_path, as_corruption};
 use crate::filter::hash_key;
 use crate::footer::Version;
 use crate::merge::merge_entries;
+use crate::page::Pointer;
 use crate::recovery::{DirectoryLock, lock_directory, recover_runs};
 use crate::run::{Cursor, PageCache, PageWeighter, Run};
 use crate::writer::write_run;
@@ -172,6 +173,23 @@ impl Store {
         Ok(())
     }
 
+    /// Like [`Self::prefetch`], if the cached pages show that `table` lacks `key`. Returns whether they do.
+    /// It performs no I/O.
+    pub fn prefetch_absence(&self, table: u8, key: &[u8]) -> bool {
+        let (key, state) = (build_key(table, key), self.state.lock());
+        if state.list_buffers(table).any(|buffer| buffer.contains_key(&key)) {
+            return false;
+        }
+        let (runs, key_hash) = (state.runs.clone(), hash_key(&key));
+        drop(state);
+        let get_page = |pointer: Pointer| self.pages.get(&pointer.digest).ok_or(());
+        let is_absent = runs.iter().all(|run| run.get_value(&key, key_hash, get_page) == Ok(None));
+        if is_absent {
+            self.prefetched.insert(key, (count_flushes(&runs), None));
+        }
+        is_absent
+    }
+
     /// Returns the values of `table` from `first_key` on, in ascending order of key and without
     /// later writes. It ends after an error.
     pub fn scan<'a>(
@@ -271,7 +289,8 @@ impl Store {
         let key_hash = hash_key(key);
         let is_later = |run: &&Arc<Run>| run.footer.end.flush_count > known_flush_count;
         for run in runs.iter().rev().take_while(is_later) {
-            match run.get_value(&self.pages, key, key_hash) {
+            match run.get_value(key, key_hash, |pointer| run.load_page(Some(&self.pages), pointer))
+            {
                 Ok(None) => {}
                 result => return result.map_err(|error| self.report_corruption(error)),
             }

@@ -72,6 +72,21 @@ fn prefetched_absence_or_value_hides_no_later_write() {
 }
 
 #[test]
+fn absence_is_prefetched_only_from_cached_pages_and_hides_no_later_write() {
+    let (store, _directory) = create_store();
+    store.write([(0, b"first".to_vec(), vec![1]), (0, b"third".to_vec(), vec![3])]);
+    let prefetch_keys = || ["first", "second"].map(|key| store.prefetch_absence(0, key.as_bytes()));
+    assert_eq!(prefetch_keys(), [false, true]);
+    store.flush().unwrap();
+    assert_eq!(prefetch_keys(), [false, false], "the run's page is not cached");
+    store.prefetch(0, b"first").unwrap();
+    assert_eq!(prefetch_keys(), [false, true]);
+    store.write([(0, b"second".to_vec(), vec![2])]);
+    store.flush().unwrap();
+    assert_eq!(store.get(0, b"second").unwrap().unwrap(), vec![2]);
+}
+
+#[test]
 fn write_during_flushes_and_merges_is_neither_hidden_nor_lost() {
     const WRITE_COUNT: u32 = 20_000;
     let (store, directory) = create_store();

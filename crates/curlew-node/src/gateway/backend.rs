@@ -49,6 +49,9 @@ use crate::process::Identity;
 /// For this long after the start, a submission waits for readiness. A 503 would cost its client 1 to 2 s.
 const STARTUP_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 
+/// Searching the cached pages for this many payments takes less time than waking another thread twice.
+const MAX_INLINE_PREFETCH_COUNT: usize = 64;
+
 pub(super) const NO_LEDGER_REASON: &str = "no ledger node has been reached";
 
 #[derive(Clone)]
@@ -252,7 +255,11 @@ impl GatewayBackend for Backend {
             _ => ShardSet::ALL,
         };
         let mut id_tags = Vec::from_iter(payments.iter().map(|payment| payment.id_tag));
-        self.read_index(move |index| {
+        if id_tags.len() <= MAX_INLINE_PREFETCH_COUNT {
+            id_tags.retain(|&id_tag| !self.index.prefetch_new_payment(id_tag));
+        }
+        let needs_disk = !id_tags.is_empty();
+        let prefetch = self.read_index(move |index| {
             if let Some(&first_tag) = id_tags.first()
                 && shards != ShardSet::ALL
                 && index.get_payment(first_tag)?.is_none()
@@ -260,8 +267,10 @@ impl GatewayBackend for Backend {
                 id_tags.retain(|&id_tag| shards.contains(Shard::from_id_tag(id_tag)));
             }
             index.prefetch_payments(&id_tags)
-        })
-        .await?;
+        });
+        if needs_disk {
+            prefetch.await?;
+        }
         let mut submission = self.execute_payments(payments).await?;
         submission
             .insert_refusals(conflicts.into_iter().map(|it| (it, RefusalReason::PaymentConflict)));

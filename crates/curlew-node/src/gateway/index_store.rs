@@ -47,6 +47,10 @@ impl KeyValueStore for IndexStore {
         self.0.prefetch(table as u8, key)
     }
 
+    fn prefetch_absence(&self, table: Table, key: &[u8]) -> bool {
+        self.0.prefetch_absence(table as u8, key)
+    }
+
     fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_> {
         Box::new(
             self.0
