@@ -21,6 +21,8 @@ const MAX_CONFIRMATION_COUNT: usize = 16;
 pub(crate) struct Confirmations {
     /// The latest confirmations from each ledger node, newest first.
     received: BTreeMap<FirmId, VecDeque<Confirmation>>,
+    /// The greatest height among those of each ledger node.
+    confirmed_heights: BTreeMap<FirmId, u64>,
     /// The height of the latest announcement from each ledger node.
     announced_heights: BTreeMap<FirmId, u64>,
     /// The latest block that arrived without enough confirmations, and when its timeout ends.
@@ -51,8 +53,9 @@ impl Confirmations {
     /// Whether an honest ledger node has confirmed or announced a block at `height` or above.
     pub(crate) fn has_reached(&self, network: &Network, height: u64) -> bool {
         let announcers = self.announced_heights.values().filter(|&&other| other >= height);
-        announcers.count() > network.max_faulty_firm_count()
-            || self.has_quorum(network, |confirmation| confirmation.height >= height)
+        let confirmers = (self.confirmed_heights.iter())
+            .filter(|&(&firm, &other)| other >= height && network.is_current(NodeId::Ledger(firm)));
+        announcers.count().max(confirmers.count()) > network.max_faulty_firm_count()
     }
 
     /// Returns the greatest height up to which `f + 1` ledger nodes have omitted every block from
@@ -84,6 +87,7 @@ impl Confirmations {
         let (list, digest) = (self.received.entry(firm).or_default(), confirmation.digest);
         list.truncate(MAX_CONFIRMATION_COUNT - 1);
         list.push_front(confirmation);
+        self.confirmed_heights.insert(firm, list.iter().map(|it| it.height).fold(0, u64::max));
         if let Some((awaited, due_ms)) = self.awaited
             && awaited == digest
             && self.is_confirmed(network, digest)
