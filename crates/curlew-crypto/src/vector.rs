@@ -25,7 +25,12 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
+mod rows;
 
+use std::ops::Range;
+
+use self::rows::WordGroup;
+pub use self::rows::WordRows;
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension, MODULUS};
 
@@ -55,6 +60,11 @@ pub fn dot(values: &[Extension], weights: &[Extension]) -> Extension {
 #[inline]
 pub fn dot_words(values: &[Element], weights: &[Extension]) -> Extension {
     dispatch!(dot_words(values, &weights[..values.len()]))
+}
+
+/// [`dot_words`] for each of the `rows` in `groups`. `weights` covers their padding.
+fn dot_rows(groups: &[WordGroup], rows: &[Range<usize>], weights: &[Extension]) -> Vec<Extension> {
+    dispatch!(dot_rows(groups, rows, weights))
 }
 
 /// [`dot_words`] for at most 7 values. It is inlined, which is faster than any call.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_crypto::vector::{add_scaled, dot, prefetch};
+use curlew_crypto::vector::{WordRows, add_scaled, dot};
 use curlew_crypto::{BlockHasher, Digest, Element, Extension, Hasher, Secret, expand_key};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, SizeClass};
 
@@ -11,8 +11,7 @@ use crate::authenticator::rows::MAX_COEFFICIENT_COUNT;
 use crate::circuit::MAX_ROW_COUNT;
 use crate::layout::{RADIX, ROUND_COUNT};
 use crate::point::list_point_weights;
-use crate::policy::PREFETCH_DISTANCE;
-use crate::term::list_word_weights;
+use crate::term::{list_word_weights, multiply_by_unit};
 use crate::transcript::start_claim_hash;
 
 /// The length of the bucket table before the last round of the first sumcheck.
@@ -120,8 +119,9 @@ pub struct HolderPolicy {
     policy: Arc<CompiledPolicy>,
     /// z: one private weight per element of a hint.
     hint_weights: Hint,
-    /// For each run of [`HINT_LENGTH`] buckets, their polynomials combined with `hint_weights`.
-    polynomials: Vec<Vec<Extension>>,
+    /// For each run of [`HINT_LENGTH`] buckets, their polynomials combined with `hint_weights`: a row of
+    /// the real parts of the coefficients, then one of the imaginary parts.
+    polynomials: WordRows,
 }
 
 impl HolderPolicy {
@@ -131,7 +131,8 @@ impl HolderPolicy {
         let key = Secret::from(key.chain(policy.policy().digest()).finish().0);
         let mut hint_weights = Hint::default();
         expand_key(&key, Extension::as_words_mut(&mut hint_weights));
-        let project = |first_bucket: usize| {
+        let mut projections = WordRows::default();
+        for first_bucket in (0..BUCKET_COUNT).step_by(HINT_LENGTH) {
             let buckets = first_bucket..first_bucket + HINT_LENGTH;
             let polynomials = buckets.map(|bucket| policy.get_polynomial(bucket));
             let length = polynomials.clone().map(<[_]>::len).max().unwrap_or(0);
@@ -141,13 +142,10 @@ impl HolderPolicy {
                     *sum += weight * coefficient;
                 }
             }
-            sums
-        };
-        Self {
-            polynomials: (0..BUCKET_COUNT).step_by(HINT_LENGTH).map(project).collect(),
-            hint_weights,
-            policy,
+            projections.push_row(&Vec::from_iter(sums.iter().map(|sum| sum.real)));
+            projections.push_row(&Vec::from_iter(sums.iter().map(|sum| sum.imaginary)));
         }
+        Self { polynomials: projections, hint_weights, policy }
     }
 }
 
@@ -163,12 +161,9 @@ impl HolderChallenge {
     /// Derives the challenges of [`BlockChallenge::new`] from `beacon`.
     pub fn new(policy: &HolderPolicy, beacon: &Digest) -> Self {
         let rows = RowChallenges::new(policy.policy.clone(), beacon);
-        let polynomials = &policy.polynomials;
-        let evaluate = |index: usize| {
-            prefetch(&polynomials[(index + PREFETCH_DISTANCE) % polynomials.len()]);
-            dot(&polynomials[index], &rows.point_powers)
-        };
-        let projected_values = (0..polynomials.len()).map(evaluate).collect();
+        let parts = policy.polynomials.dot_rows(&rows.point_powers);
+        let add_parts = |&[real, imaginary]: &[Extension; 2]| real + multiply_by_unit(imaginary);
+        let projected_values = parts.as_chunks().0.iter().map(add_parts).collect();
         Self { rows, hint_weights: policy.hint_weights, projected_values }
     }
 

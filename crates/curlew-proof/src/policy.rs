@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{add_quotients, dot_words, prefetch};
+use curlew_crypto::vector::{WordRows, add_quotients, prefetch};
 use curlew_crypto::{Element, Extension, Seat};
 use curlew_rules::{
     BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, Policy, PublicTerms, ScreeningKey, SizeClass,
@@ -14,10 +14,6 @@ use curlew_rules::{
 use crate::authenticator::rows::{TagRow, list_tag_rows};
 use crate::bundle::get_share_length;
 use crate::layout::Layout;
-
-/// How many polynomials ahead a scan loads. Other work evicts the list between two blocks, and the processor's own
-/// prefetching stops at each page.
-pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
 /// One word for each screening key.
 pub(crate) type KeyWords = ArrayVec<Element, MAX_SCREENING_KEY_COUNT>;
@@ -29,26 +25,23 @@ pub struct CompiledPolicy {
     dealt_lengths: [usize; SizeClass::ALL.len()],
     /// By size class, for a payment and for a part of a statement.
     tag_rows: [[OnceLock<Vec<TagRow>>; 2]; SizeClass::ALL.len()],
-    /// The coefficients of all polynomials, lowest degree first.
-    coefficients: Vec<Element>,
-    /// The index in `coefficients` at which each bucket starts, then their total length.
-    offsets: Vec<usize>,
+    /// By bucket, the coefficients of its polynomial, lowest degree first.
+    polynomials: WordRows,
 }
 
 impl CompiledPolicy {
     /// Compiles `policy`. The time is quadratic in the bucket size.
     pub fn new(policy: Arc<Policy>) -> Self {
         let mut keys = policy.sanctions_keys().iter().peekable();
-        let mut coefficients = Vec::with_capacity(keys.len() + BUCKET_COUNT);
-        let mut offsets = vec![0];
+        let (mut polynomials, mut coefficients) = (WordRows::default(), Vec::new());
         for bucket in 0..BUCKET_COUNT {
-            let start = coefficients.len();
+            coefficients.clear();
             coefficients.push(Element::ONE);
             while let Some(key) = keys.next_if(|key| usize::from(key.bucket) == bucket) {
                 coefficients.push(Element::ZERO);
-                multiply_by_root(&mut coefficients[start..], Element::new(key.fingerprint));
+                multiply_by_root(&mut coefficients, Element::new(key.fingerprint));
             }
-            offsets.push(coefficients.len());
+            polynomials.push_row(&coefficients);
         }
         let layouts = SizeClass::ALL.map(|size_class| {
             Layout::new(size_class.key_count(), policy.member_count(), policy.largest_bucket_size())
@@ -56,7 +49,7 @@ impl CompiledPolicy {
         let dealt_lengths = layouts
             .each_ref()
             .map(|layout| Seat::ALL.into_iter().map(|seat| get_share_length(layout, seat)).sum());
-        Self { policy, layouts, dealt_lengths, tag_rows: Default::default(), coefficients, offsets }
+        Self { policy, layouts, dealt_lengths, tag_rows: Default::default(), polynomials }
     }
 
     /// The policy that was compiled.
@@ -101,16 +94,12 @@ impl CompiledPolicy {
 
     /// Evaluates every bucket's polynomial at the point whose powers are `powers`.
     pub(crate) fn evaluate_buckets(&self, powers: &[Extension]) -> Vec<Extension> {
-        let evaluate_bucket = |bucket: usize| {
-            prefetch(self.get_polynomial((bucket + PREFETCH_DISTANCE) % BUCKET_COUNT));
-            dot_words(self.get_polynomial(bucket), powers)
-        };
-        (0..BUCKET_COUNT).map(evaluate_bucket).collect()
+        self.polynomials.dot_rows(powers)
     }
 
     /// Returns the coefficients of the polynomial of `bucket`, lowest degree first.
     pub(crate) fn get_polynomial(&self, bucket: usize) -> &[Element] {
-        &self.coefficients[self.offsets[bucket]..self.offsets[bucket + 1]]
+        self.polynomials.get_row(bucket)
     }
 }
 

@@ -95,7 +95,7 @@ impl AffineFunction {
 }
 
 #[inline(always)]
-fn multiply_by_unit(value: Extension) -> Extension {
+pub(crate) fn multiply_by_unit(value: Extension) -> Extension {
     Extension::new(-value.imaginary, value.real)
 }
 

@@ -9,9 +9,11 @@
 #![allow(unsafe_code, reason = "masked loads and calls after run-time feature detection")]
 
 use std::arch::x86_64::*;
+use std::ops::Range;
 
 use bytemuck::{Pod, cast};
 
+use super::rows::{PREFETCH_DISTANCE, WordGroup, get_group_range};
 use super::{GROUP_BYTE_COUNT, GROUP_WORD_COUNT, portable};
 use crate::{Element, Extension, MODULUS};
 
@@ -53,6 +55,28 @@ define_operations! {
         sum
     }
 
+    fn dot_rows(groups: &[WordGroup], rows: &[Range<usize>], weights: &[Extension]) -> Vec<Extension> {
+        let split_group = |group: &[Extension; GROUP_WORD_COUNT]| {
+            [group.map(|it| it.real), group.map(|it| it.imaginary)]
+                .map(|words| cast::<_, [__m256i; 2]>(words).map(|half| to_right_limbs(split(half))))
+        };
+        let weights = Vec::from_iter(weights.as_chunks().0.iter().map(split_group));
+        let mut totals = Vec::with_capacity(rows.len());
+        for row in rows {
+            let (groups, mut real, mut imaginary) = (&groups[get_group_range(row)], Sum::new(), Sum::new());
+            let weights = &weights[..groups.len()];
+            for index in 0..groups.len() {
+                _mm_prefetch::<_MM_HINT_T1>(groups.as_ptr().wrapping_add(index + PREFETCH_DISTANCE).cast());
+                let halves: [__m256i; 2] = cast(groups[index]);
+                let words = [split(halves[0]), split(halves[1])];
+                real.add(add_split_products(words, weights[index][0]));
+                imaginary.add(add_split_products(words, weights[index][1]));
+            }
+            totals.push(real.interleave(imaginary).combine());
+        }
+        totals
+    }
+
     fn multiply(values: &mut [Extension], factors: &[Extension]) {
         update(values, factors, |values, factors| multiply_elements(values, factors))
     }
@@ -87,14 +111,29 @@ fn split(words: __m256i) -> Limbs {
     [_mm256_and_si256(words, splat((1 << 31) - 1)), _mm256_srli_epi64::<31>(words)]
 }
 
+/// The [`Limbs`] of a right factor, then twice its high limb. The product of the high limbs has the weight 2^62,
+/// which is 2.
+type RightLimbs = [__m256i; 3];
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn to_right_limbs([low, high]: Limbs) -> RightLimbs {
+    [low, high, _mm256_add_epi64(high, high)]
+}
+
 /// Returns `left[0] * right[0] + left[1] * right[1]`.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn add_products(left: [Limbs; 2], right: [Limbs; 2]) -> Product {
+    add_split_products(left, [to_right_limbs(right[0]), to_right_limbs(right[1])])
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_split_products(left: [Limbs; 2], right: [RightLimbs; 2]) -> Product {
     let (add, multiply) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
-    // The product of the high limbs has the weight 2^62, which is 2.
-    let compute_product = |[left_low, left_high]: Limbs, [low, high]: Limbs| {
-        let outer = add(multiply(left_low, low), multiply(left_high, add(high, high)));
+    let compute_product = |[left_low, left_high]: Limbs, [low, high, doubled_high]: RightLimbs| {
+        let outer = add(multiply(left_low, low), multiply(left_high, doubled_high));
         [outer, add(multiply(left_low, high), multiply(left_high, low))]
     };
     let (first, second) = (compute_product(left[0], right[0]), compute_product(left[1], right[1]));
@@ -141,6 +180,26 @@ struct Sum {
 impl Sum {
     #[inline]
     #[target_feature(enable = "avx2")]
+    fn new() -> Self {
+        Self { wrapped: [splat(0); 2], high: [splat(0); 2] }
+    }
+
+    /// Returns a sum that has all of `self` in its even lanes, and all of `other` in its odd lanes.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn interleave(self, other: Self) -> Self {
+        let merge = |even: [__m256i; 2], odd: [__m256i; 2], part: usize| {
+            let (even, odd) = (even[part], odd[part]);
+            _mm256_add_epi64(_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd))
+        };
+        Self {
+            wrapped: [merge(self.wrapped, other.wrapped, 0), merge(self.wrapped, other.wrapped, 1)],
+            high: [merge(self.high, other.high, 0), merge(self.high, other.high, 1)],
+        }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
     fn add(&mut self, product: Product) {
         let (Self { wrapped, high }, add) = (*self, |a, b| _mm256_add_epi64(a, b));
         self.wrapped = [add(wrapped[0], product[0]), add(wrapped[1], product[1])];
@@ -177,7 +236,7 @@ fn sum_products<T, const N: usize>(
         let range = block * BLOCK_LENGTH..values.len().min((block + 1) * BLOCK_LENGTH);
         let (value_steps, last_values) = values[range.clone()].as_chunks::<STEP_LENGTH>();
         let (weight_steps, last_weights) = weights[range].as_chunks::<STEP_LENGTH>();
-        let mut sums = [Sum { wrapped: [splat(0); 2], high: [splat(0); 2] }; N];
+        let mut sums = [Sum::new(); N];
         for step in 0..value_steps.len() {
             let products = multiply_step(&value_steps[step], &weight_steps[step]);
             for index in 0..N {

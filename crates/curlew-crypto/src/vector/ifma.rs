@@ -6,10 +6,12 @@
 #![allow(unsafe_code, reason = "masked loads and calls after run-time feature detection")]
 
 use std::arch::x86_64::*;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use bytemuck::Pod;
 
+use super::rows::{PREFETCH_DISTANCE, WordGroup, get_group_range};
 use super::{GROUP_BYTE_COUNT, GROUP_WORD_COUNT};
 use crate::{Element, Extension, MODULUS};
 
@@ -54,6 +56,28 @@ define_operations! {
             [sum.add_products(_mm512_permutexvar_epi64(duplicate_words, load(values)), load(weights))]
         });
         add_elements(sum)
+    }
+
+    fn dot_rows(groups: &[WordGroup], rows: &[Range<usize>], weights: &[Extension]) -> Vec<Extension> {
+        let split_group = |group: &[Extension; GROUP_WORD_COUNT]| {
+            [group.map(|it| it.real), group.map(|it| it.imaginary)].map(|words| split_left(load(&words)))
+        };
+        let weights = Vec::from_iter(weights.as_chunks().0.iter().map(split_group));
+        let mut totals = Vec::with_capacity(rows.len());
+        for row in rows {
+            let (groups, mut real, mut imaginary) = (&groups[get_group_range(row)], Sum::new(), Sum::new());
+            let weights = &weights[..groups.len()];
+            for index in 0..groups.len() {
+                _mm_prefetch::<_MM_HINT_T1>(groups.as_ptr().wrapping_add(index + PREFETCH_DISTANCE).cast());
+                let words = load(&groups[index..=index]);
+                real = real.add_split_products(weights[index][0], words);
+                imaginary = imaginary.add_split_products(weights[index][1], words);
+            }
+            let (real, imaginary) = (fold(real.combine()), fold(imaginary.combine()));
+            let (even, odd) = (_mm512_unpacklo_epi64(real, imaginary), _mm512_unpackhi_epi64(real, imaginary));
+            totals.push(add_elements(fold(_mm512_add_epi64(even, odd))));
+        }
+        totals
     }
 
     fn multiply(values: &mut [Extension], factors: &[Extension]) {
@@ -120,8 +144,13 @@ impl Sum {
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     fn add_products(self, left: __m512i, right: __m512i) -> Self {
-        let low = _mm512_and_si512(left, splat((1 << 43) - 1));
-        let high = _mm512_srli_epi64::<43>(left);
+        self.add_split_products(split_left(left), right)
+    }
+
+    /// [`Self::add_products`] for the result of [`split_left`].
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn add_split_products(self, [low, high]: [__m512i; 2], right: __m512i) -> Self {
         let right_low = _mm512_and_si512(right, splat((1 << 34) - 1));
         Self {
             weight_0: _mm512_madd52lo_epu64(self.weight_0, low, right),
@@ -152,6 +181,13 @@ impl Sum {
         }
         sum
     }
+}
+
+/// Returns the low 43 bits and the high 18 bits of `words`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn split_left(words: __m512i) -> [__m512i; 2] {
+    [_mm512_and_si512(words, splat((1 << 43) - 1)), _mm512_srli_epi64::<43>(words)]
 }
 
 /// Exchanges the two words of each element.

@@ -1,5 +1,8 @@
 //! The vector operations in scalar arithmetic. Slices have matching lengths.
 
+use std::ops::Range;
+
+use super::rows::{WordGroup, get_group_range};
 use super::{GROUP_BYTE_COUNT, GROUP_WORD_COUNT};
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension, MODULUS};
@@ -17,6 +20,15 @@ pub fn dot_words(values: &[Element], weights: &[Extension]) -> Extension {
     sum_products(values, weights, |value, weight| {
         [value.multiply_wide(weight.real), value.multiply_wide(weight.imaginary)]
     })
+}
+
+pub fn dot_rows(
+    groups: &[WordGroup],
+    rows: &[Range<usize>],
+    weights: &[Extension],
+) -> Vec<Extension> {
+    let get_words = |row| bytemuck::cast_slice(&groups[get_group_range(row)]);
+    rows.iter().map(|row| dot_words(get_words(row), weights)).collect()
 }
 
 #[inline(always)]
