@@ -19,6 +19,7 @@ use crate::{Element, Extension, MODULUS};
 const WIDTH: usize = 4;
 /// A [`Sum`] holds 512 products of words per lane.
 const BLOCK_LENGTH: usize = 512 * WIDTH;
+const REGISTER_BYTE_COUNT: usize = size_of::<__m512i>();
 const REAL_LANES: __mmask8 = 0b0101_0101;
 
 /// Evidence that the processor has AVX-512 F, BW and IFMA.
@@ -95,25 +96,36 @@ define_operations! {
 
     fn pack_words(words: &[Element], bytes: &mut [u8]) {
         let (own_shifts, neighbor_shifts) = get_packing_shifts();
-        for (words, bytes) in words.chunks(GROUP_WORD_COUNT).zip(bytes.chunks_mut(GROUP_BYTE_COUNT)) {
+        let pack_group = |words: &[Element], bytes: &mut [u8]| {
             let words = load(words);
             let next_bits = _mm512_sllv_epi64(_mm512_alignr_epi64::<1>(splat(0), words), neighbor_shifts);
             store(bytes, _mm512_or_si512(_mm512_srlv_epi64(words, own_shifts), next_bits));
+        };
+        // A group that has a successor takes a whole register, and so no mask.
+        let (mut words, mut bytes) = (words, bytes);
+        while words.len() > GROUP_WORD_COUNT {
+            pack_group(&words[..GROUP_WORD_COUNT], &mut bytes[..REGISTER_BYTE_COUNT]);
+            (words, bytes) = (&words[GROUP_WORD_COUNT..], &mut bytes[GROUP_BYTE_COUNT..]);
         }
+        pack_group(words, bytes);
     }
 
     fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
         let (own_shifts, neighbor_shifts) = get_packing_shifts();
-        let mut invalid_lanes = 0;
-        for (words, bytes) in words.chunks_mut(GROUP_WORD_COUNT).zip(bytes.chunks(GROUP_BYTE_COUNT)) {
+        let unpack_group = |bytes: &[u8], words: &mut [Element]| {
             let lanes = load(bytes);
             let previous_bits = _mm512_alignr_epi64::<7>(_mm512_srlv_epi64(lanes, neighbor_shifts), splat(0));
             let bits = _mm512_or_si512(_mm512_sllv_epi64(lanes, own_shifts), previous_bits);
             let values = _mm512_and_si512(bits, splat(MODULUS));
-            invalid_lanes |= _mm512_cmpeq_epu64_mask(values, splat(MODULUS));
             store(words, values);
+            _mm512_cmpeq_epu64_mask(values, splat(MODULUS))
+        };
+        let (mut bytes, mut words, mut invalid_lanes) = (bytes, words, 0);
+        while words.len() > GROUP_WORD_COUNT {
+            invalid_lanes |= unpack_group(&bytes[..REGISTER_BYTE_COUNT], &mut words[..GROUP_WORD_COUNT]);
+            (words, bytes) = (&mut words[GROUP_WORD_COUNT..], &bytes[GROUP_BYTE_COUNT..]);
         }
-        invalid_lanes == 0
+        invalid_lanes | unpack_group(bytes, words) == 0
     }
 
     fn vectorize<T>(operation: impl FnOnce() -> T) -> T {
