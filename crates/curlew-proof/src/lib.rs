@@ -37,6 +37,7 @@ mod policy;
 mod prover;
 mod query;
 mod retained;
+mod secret_words;
 mod share_tree;
 mod step_tree;
 mod term;
