@@ -5,8 +5,9 @@
 //! nothing here is stored or sent again.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
-use curlew_messages::answer_key::{AnswerKey, KeyDeposit, KeyRelease, KeyShare, hash_proof_roots};
+use curlew_messages::answer_key::{AnswerKey, KeyDeposit, KeyInterpolator, KeyRelease, KeyShare};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
 use curlew_messages::report::Acknowledgement;
@@ -16,6 +17,7 @@ use curlew_messages::{NodeId, codec};
 use crate::Auditor;
 use crate::answers::list_following_holders;
 use crate::batch::TrackedBatch;
+use crate::shares::{Ordering, ShareSet};
 
 /// With this many recipients, every other holder has 4 answers although one holder is late.
 const RECIPIENT_COUNT: usize = 4;
@@ -24,11 +26,8 @@ const RECIPIENT_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct EncryptedAnswers {
     ciphertexts: BTreeMap<AuditorId, Vec<Answer>>,
-    /// The shares of each holder's key that starts at this batch, in order of arrival and with the
-    /// witness's index.
-    key_shares: BTreeMap<AuditorId, Vec<(usize, KeyShare)>>,
-    /// The holders whose keys have decrypted no invalid answer, and need no further share.
-    used_keys: Vec<AuditorId>,
+    /// The index of each witness that has released shares, in order of arrival, with those shares by holder.
+    key_shares: Vec<(usize, Vec<(AuditorId, KeyShare)>)>,
 }
 
 impl Auditor {
@@ -36,43 +35,23 @@ impl Auditor {
     pub(crate) fn send_encrypted_answers(&mut self, acknowledgements: &[Acknowledgement]) {
         let mut answers = BTreeMap::<_, Vec<_>>::new();
         let mut deposits = BTreeMap::<_, Vec<_>>::new();
-        let held = acknowledgements.iter().filter_map(|Acknowledgement { batch, .. }| {
-            let tracked = &self.batches[batch];
+        for &Acknowledgement { batch, proof_root, .. } in acknowledgements {
+            let tracked = &self.batches[&batch];
             let ordering = tracked.ordering.as_ref().filter(|it| !it.context.witnesses.is_empty());
-            ordering.zip(tracked.shares.as_ref())
-        });
-        // A key is released with its last batch, so members whose acceptances are late get another one.
-        let (late, timely): (Vec<_>, Vec<_>) =
-            held.partition(|(ordering, _)| self.acceptance_arrivals.is_late(ordering.batch.member));
-        let lanes = [&timely, &late].into_iter().flat_map(|held| {
-            held.chunk_by(|(left, _), (right, _)| {
-                left.context.height == right.context.height
-                    && left.assignment.lane_auditors == right.assignment.lane_auditors
-            })
-        });
-        for lane in lanes.flat_map(|lane| lane.chunks(MAX_REQUESTED_BATCH_COUNT)) {
-            let witnesses = &lane[0].0.context.witnesses;
-            let (batches, proof_roots): (Vec<_>, Vec<_>) = (lane.iter())
-                .map(|(ordering, shares)| (ordering.batch.first_position, shares.header.proof_root))
-                .unzip();
-            let roots_digest = hash_proof_roots(&proof_roots);
-            let input = codec::encode(&(&batches, roots_digest));
+            let Some((ordering, shares)) = ordering.zip(tracked.shares.as_ref()) else { continue };
+            let witnesses = &ordering.context.witnesses;
+            let input = codec::encode(&(batch, proof_root));
             let seed = self.keystore.derive_secret("auditor/answer-key", &input);
             let (key, key_shares) = AnswerKey::derive_with_shares(&seed, witnesses.len());
             for (&witness, share) in witnesses.iter().zip(key_shares) {
-                let deposit = KeyDeposit { batches: batches.clone(), roots_digest, share };
-                deposits.entry(witness).or_default().push(deposit);
+                deposits.entry(witness).or_default().push(KeyDeposit { batch, proof_root, share });
             }
-            for (ordering, shares) in lane {
-                // A receipt for the whole batch leaves out its barred transactions.
-                for share in shares.select(shares.header.indices - ordering.batch.barred) {
-                    let answer =
-                        key.apply_keystream(share.to_answer(ordering.batch.first_position));
-                    for holder in
-                        list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
-                    {
-                        answers.entry(holder).or_default().push(answer);
-                    }
+            // A receipt for the whole batch leaves out its barred transactions.
+            for share in shares.select(shares.header.indices - ordering.batch.barred) {
+                let answer = key.apply_keystream(share.to_answer(batch));
+                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
+                {
+                    answers.entry(holder).or_default().push(answer);
                 }
             }
         }
@@ -102,6 +81,8 @@ impl Auditor {
             if count > 0 && ordering.assignment.lane_auditors.contains(&holder) {
                 let kept = &answers[..count.min(ordering.batch.size())];
                 encrypted_answers.ciphertexts.insert(holder, kept.to_vec());
+                let batch = ordering.batch.first_position;
+                self.decrypt_answers(batch, holder..=holder);
             }
             answers = &answers[count.max(1)..];
         }
@@ -109,62 +90,86 @@ impl Auditor {
 
     /// Decrypts with each key that `releases` complete. The receipts that follow them cause the vote.
     pub(crate) fn handle_key_releases(&mut self, witness: FirmId, releases: Vec<KeyRelease>) {
-        for release @ KeyRelease { holder, first_batch, last_batch, .. } in releases {
-            let tracked = self.batches.get_mut(&first_batch);
-            let Some(key) = tracked.and_then(|it| it.add_key_share(witness, &release)) else {
-                continue;
-            };
-            let (batches, mut is_valid) = (self.batches.range_mut(first_batch..), true);
-            for (&batch, tracked) in batches.take_while(|(batch, _)| **batch <= last_batch) {
-                let evaluated_count = tracked.decrypt_answers(batch, holder, key);
-                self.statistics.evaluated_count += evaluated_count;
-                if evaluated_count > 0 {
-                    self.schedule.voted.insert(batch);
-                }
-                is_valid &= !tracked.needs_plain_answers;
+        for KeyRelease { batch, shares } in releases {
+            if self.batches.get_mut(&batch).is_some_and(|it| it.add_key_shares(witness, shares)) {
+                self.decrypt_answers(batch, ..);
             }
-            if is_valid && let Some(tracked) = self.batches.get_mut(&first_batch) {
-                tracked.encrypted_answers.used_keys.push(holder);
-            }
+        }
+    }
+
+    /// Decrypts the answers of those `holders` whose keys for `batch` have a quorum of shares.
+    fn decrypt_answers(&mut self, batch: u64, holders: impl RangeBounds<AuditorId>) {
+        let Some(tracked) = self.batches.get_mut(&batch) else { return };
+        let evaluated_count = tracked.decrypt_answers(holders, &mut self.key_interpolator);
+        self.statistics.evaluated_count += evaluated_count;
+        if evaluated_count > 0 {
+            self.schedule.voted.insert(batch);
         }
     }
 }
 
 impl TrackedBatch {
-    /// Returns the key that the latest quorum of shares gives, if the share of `witness` is new.
-    fn add_key_share(&mut self, witness: FirmId, release: &KeyRelease) -> Option<AnswerKey> {
-        if self.encrypted_answers.used_keys.contains(&release.holder) {
-            return None;
+    /// Keeps the first share of `witness` for each holder of the lane. Returns whether any is new and needed.
+    fn add_key_shares(&mut self, witness: FirmId, shares: Vec<(AuditorId, KeyShare)>) -> bool {
+        let is_evaluated = |it: &ShareSet| it.outcomes.indices() == it.header.indices;
+        let ordering =
+            self.ordering.as_ref().filter(|_| !self.shares.as_ref().is_some_and(is_evaluated));
+        let Some(Ordering { context, assignment, .. }) = ordering else { return false };
+        let Some(index) = context.witnesses.iter().position(|&it| it == witness) else {
+            return false;
+        };
+        let key_shares = &mut self.encrypted_answers.key_shares;
+        let rank = key_shares.iter().position(|it| it.0 == index).unwrap_or_else(|| {
+            key_shares.push((index, Vec::with_capacity(shares.len())));
+            key_shares.len() - 1
+        });
+        let (_, kept) = &mut key_shares[rank];
+        let initial_count = kept.len();
+        for (holder, share) in shares {
+            if assignment.lane_auditors.contains(&holder) && kept.iter().all(|it| it.0 != holder) {
+                kept.push((holder, share));
+            }
         }
-        let ordering = self
-            .ordering
-            .as_ref()
-            .filter(|it| it.assignment.lane_auditors.contains(&release.holder))?;
-        let witnesses = &ordering.context.witnesses;
-        let shares = self.encrypted_answers.key_shares.entry(release.holder).or_default();
-        let index = witnesses.iter().position(|&other| other == witness);
-        shares.push((index.filter(|&index| shares.iter().all(|it| it.0 != index))?, release.share));
-        let start_index = shares.len().checked_sub(get_witness_quorum(witnesses.len()))?;
-        AnswerKey::combine_shares(&shares[start_index..])
+        kept.len() > initial_count
     }
 
-    /// Adds the answers of `holder`, and returns the number of evaluations that they complete.
-    fn decrypt_answers(&mut self, batch: u64, holder: AuditorId, key: AnswerKey) -> u64 {
-        let ciphertexts = self.encrypted_answers.ciphertexts.get_mut(&holder);
-        let Some((shares, ciphertexts)) = self.shares.as_mut().zip(ciphertexts) else { return 0 };
-        let mut evaluated_count = 0;
-        while let Some(&ciphertext) = ciphertexts.last() {
-            let index = (ciphertext.position - batch) as usize;
-            if !shares.outcomes.indices().contains(index) {
-                // A witness can falsify the key, so only the holder's plain answer can get it blamed.
-                let answer = key.apply_keystream(ciphertext);
-                let Ok(is_evaluated) = shares.add_answer(index, holder, &answer.bytes) else {
-                    self.needs_plain_answers = true;
-                    break;
-                };
-                evaluated_count += u64::from(is_evaluated);
+    /// Adds the answers of `holders` under the keys that the latest quorum of shares gives. Returns the number
+    /// of evaluations that they complete.
+    fn decrypt_answers(
+        &mut self,
+        holders: impl RangeBounds<AuditorId>,
+        interpolator: &mut KeyInterpolator,
+    ) -> u64 {
+        let EncryptedAnswers { ciphertexts, key_shares } = &mut self.encrypted_answers;
+        let Some((ordering, shares)) = self.ordering.as_ref().zip(self.shares.as_mut()) else {
+            return 0;
+        };
+        let quorum = get_witness_quorum(ordering.context.witnesses.len());
+        if key_shares.len() < quorum {
+            return 0;
+        }
+        let (mut evaluated_count, mut points) = (0, Vec::with_capacity(quorum));
+        for (&holder, ciphertexts) in ciphertexts.range_mut(holders).filter(|it| !it.1.is_empty()) {
+            let own_shares = key_shares.iter().rev().filter_map(|(index, released)| {
+                Some((*index, released.iter().find(|it| it.0 == holder)?.1))
+            });
+            points.clear();
+            points.extend(own_shares.take(quorum));
+            let key = (points.len() == quorum).then(|| interpolator.combine_shares(&points));
+            let Some(key) = key.flatten() else { continue };
+            while let Some(&ciphertext) = ciphertexts.last() {
+                let index = (ciphertext.position - ordering.batch.first_position) as usize;
+                if !shares.outcomes.indices().contains(index) {
+                    // A witness can falsify the key, so only the holder's plain answer can get it blamed.
+                    let answer = key.apply_keystream(ciphertext);
+                    let Ok(is_evaluated) = shares.add_answer(index, holder, &answer.bytes) else {
+                        self.needs_plain_answers = true;
+                        break;
+                    };
+                    evaluated_count += u64::from(is_evaluated);
+                }
+                ciphertexts.pop();
             }
-            ciphertexts.pop();
         }
         evaluated_count
     }

@@ -42,6 +42,7 @@ use curlew_crypto::Keystore;
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::StageTimes;
 use curlew_follower::{FIRST_HEIGHT, Follower, VoteRelay};
+use curlew_messages::answer_key::KeyInterpolator;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment::SegmentReply;
@@ -100,6 +101,7 @@ pub struct Auditor {
     deal_arrivals: Arrivals,
     /// The acceptances of all unbarred transactions of those batches.
     acceptance_arrivals: Arrivals,
+    key_interpolator: KeyInterpolator,
     schedule: Schedule,
     vote_relay: VoteRelay,
     tick_due_ms: u64,
@@ -137,6 +139,7 @@ impl Auditor {
             early_deals: BTreeMap::new(),
             deal_arrivals: Arrivals::default(),
             acceptance_arrivals: Arrivals::default(),
+            key_interpolator: KeyInterpolator::default(),
             schedule: Schedule::default(),
             vote_relay: VoteRelay::default(),
             tick_due_ms: 0,

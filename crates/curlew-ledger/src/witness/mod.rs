@@ -64,7 +64,7 @@ struct WitnessedBatch {
     has_late_seat: bool,
     times: ReportTimes,
     submission_due_ms: u64,
-    /// The deposits whose first batch this is.
+    /// The shares of answer keys that are not released yet.
     deposits: BTreeMap<AuditorId, KeyDeposit>,
 }
 
@@ -94,7 +94,8 @@ impl WitnessedBatch {
 #[derive(Default)]
 struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
-    releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
+    /// By the auditors of a lane.
+    releases: BTreeMap<Vec<AuditorId>, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
     vote_sealed_batches: Vec<u64>,
     /// The vote receipts, by gateway process and batch.
@@ -416,9 +417,12 @@ impl Witness {
         for ((gateway, batch), indices) in confirmations {
             self.outbox.send(gateway, &Message::VotesStored(batch, indices));
         }
-        for (holder, releases) in releases {
+        for (lane_auditors, releases) in releases {
             for releases in releases.chunks(MAX_REQUESTED_BATCH_COUNT) {
-                self.outbox.send(NodeId::Auditor(holder), &Message::KeyReleases(releases.to_vec()));
+                let frame = Message::KeyReleases(releases.to_vec()).to_frame();
+                for &holder in &lane_auditors {
+                    self.outbox.send_frame(NodeId::Auditor(holder), frame.clone());
+                }
             }
         }
         for (holder, receipts) in receipts {

@@ -84,10 +84,11 @@ fn small_batches_share_their_answer_and_vote_messages() {
             wait_for_state(&mut simulation, payment, Wait::Verdict);
         }
     }
-    let (mut answer_count, mut vote_count) = (0, 0);
+    let (mut answer_count, mut plain_count, mut vote_count) = (0, 0, 0);
     for (.., frame) in frames.take() {
         match (codec::decode(&frame), decode_entry(&frame)) {
-            (Ok(Message::Answers(_)), _) => answer_count += 1,
+            (Ok(Message::EncryptedAnswers(_)), _) => answer_count += 1,
+            (Ok(Message::Answers(_)), _) => plain_count += 1,
             (_, Some(EntryBody::Report(report))) if !report.votes.is_empty() => vote_count += 1,
             _ => {}
         }
@@ -95,6 +96,7 @@ fn small_batches_share_their_answer_and_vote_messages() {
     // Each round has about one message for each pair of firms.
     let count_rounds = |count: usize| count as f64 / (BLOCK_COUNT * FIRM_COUNT.pow(2)) as f64;
     assert!((0.5..2.2).contains(&count_rounds(answer_count)), "{answer_count} answer messages");
+    assert!(count_rounds(plain_count) < 0.5, "{plain_count} messages with plain answers");
     assert!((0.5..4.0).contains(&count_rounds(vote_count)), "{vote_count} vote messages");
     assert_clean(simulation);
 }

@@ -1,11 +1,14 @@
 //! Holders read each other's encrypted answers only once a quorum has receipted the whole batch.
 
+use std::collections::BTreeSet;
+
 use curlew_api::Wait;
 use curlew_crypto::Digest;
 use curlew_messages::answer_key::{KeyDeposit, KeyShare};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
+use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, Simulation};
 
 use crate::support::*;
@@ -55,14 +58,40 @@ fn receipt_for_a_part_of_a_batch_releases_no_key() {
 }
 
 #[test]
+fn unaccepted_batch_withholds_only_its_own_keys() {
+    let config = Config {
+        member_count: 2,
+        max_link_delay_ms: 1,
+        block_interval_ms: 200,
+        ..Config::new(0, 7)
+    };
+    let mut simulation = start_simulation(config);
+    simulation.run_for(3000);
+    simulation.set_frame_filter(|sender, recipient, frame| match codec::decode(frame) {
+        Ok(Message::Deal(_)) => sender != GATEWAY || recipient >= NodeId::Auditor(AuditorId(2)),
+        message => !matches!(message, Ok(Message::Answers(_))),
+    });
+    let [_, payment] = [MEMBER, MemberId(1)].map(|member| submit_payment(&mut simulation, member));
+    let has_verdict =
+        |it: &Simulation| it.get_state(payment).is_some_and(|it| it.get_outcome().is_some());
+    assert!(simulation.run_until(1500, has_verdict));
+    let heights = BTreeSet::from_iter(simulation.batches().values().map(|it| it.height));
+    assert_eq!(
+        (simulation.batches().len(), heights.len(), count_evaluations(&simulation)),
+        (2, 1, 7)
+    );
+    deliver_all_frames(&mut simulation);
+    assert_clean(simulation);
+}
+
+#[test]
 fn deposit_under_another_root_is_not_released() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
     order_and_stall(&mut simulation, 1);
     simulation.run_for(200);
     let holder = NodeId::Auditor(simulation.batches()[&1].list_holders(0)[0]);
-    let deposit =
-        KeyDeposit { batches: vec![1], roots_digest: Digest([7; 32]), share: KeyShare([0; 16]) };
+    let deposit = KeyDeposit { batch: 1, proof_root: Digest([7; 32]), share: KeyShare([0; 16]) };
     let frame = Message::KeyDeposits(vec![deposit]).to_frame();
     simulation.send_frame(holder, NodeId::Ledger(FirmId(0)), frame);
     let frames = capture_frames(&mut simulation, false, |message| {
@@ -87,7 +116,7 @@ fn false_key_shares_blame_no_holder_and_leave_the_verdict_to_plain_answers() {
     capture_frames(&mut simulation, false, |message| matches!(message, Message::GetAnswers(_)));
     for (witness, holder, mut frame) in held.take() {
         if let Ok(Message::KeyReleases(mut releases)) = codec::decode(&frame) {
-            releases.iter_mut().for_each(|release| release.share.0[0] ^= 1);
+            releases.iter_mut().flat_map(|it| &mut it.shares).for_each(|it| it.1.0[0] ^= 1);
             frame = Message::KeyReleases(releases).to_frame();
         }
         simulation.send_frame(witness, holder, frame);
