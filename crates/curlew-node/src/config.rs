@@ -122,7 +122,7 @@ pub struct GatewayConfig {
     #[serde(default = "size_class::get_default", with = "size_class")]
     pub size_class: SizeClass,
     /// The rate at which this process can always send to the auditors. Without it, the process measures its
-    /// uplink after each start and each idle period, which delays a first burst by one round.
+    /// uplink after each start and after some idle minutes, which delays a first burst by one round.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_megabits_per_second: Option<std::num::NonZeroU32>,
     /// Whether the ledger voids each payment whose first verdict has a failure.

@@ -11,10 +11,10 @@ use curlew_messages::message::Outbox;
 use curlew_messages::witness::list_witnesses;
 use curlew_messages::{IndexSet, LaneDraws, Network};
 
-use super::Submissions;
 use super::congestion::UplinkTimeout;
 use super::jobs::{DealJob, Dealt, Job};
 use super::own_batch::{EventReference, OwnBatch};
+use super::{Submissions, send_pings};
 use crate::error::GatewayError;
 use crate::ledger::LedgerView;
 
@@ -90,7 +90,15 @@ impl Submissions {
         let duration_ms = now_ms - batch.ordered_at.time_ms;
         self.payments.pipeline.stage_times.record(Stage::Proof, batch.records.len(), duration_ms);
         batch.dealt_ms = now_ms;
+        let connected = dealt.frames.iter().filter(|it| ledger.connected_auditors.contains(&it.0));
+        let deal_lengths = connected.map(|(holder, frame)| (*holder, frame.len())).collect();
         batch.send_deals(dealt, outbox);
+        let unordered_bytes = self.payments.pipeline.count_unordered_bytes();
+        if let Some((sent_ms, holders)) =
+            self.congestion.record_deals(now_ms, first_position, unordered_bytes, deal_lengths)
+        {
+            send_pings(sent_ms, &holders, outbox);
+        }
         self.deal_seats_of_late_auditors(first_position, ledger, outbox);
     }
 

@@ -28,8 +28,9 @@ const MAX_WINDOW_BYTES: f64 = (1 << 30) as f64;
 const JUMP_DURATION_MS: f64 = 1000.0;
 /// A shorter queueing delay is mostly the error of the round trips.
 const MIN_QUEUEING_DELAY_MS: f64 = 30.0;
-/// The unused part of the window halves in this time, since the link may have changed.
-const IDLE_HALF_LIFE_MS: f64 = 2000.0;
+/// The unused part of the window halves in this time, since the link may have changed. A shorter time makes
+/// each burst after a pause wait for a new measurement.
+const IDLE_HALF_LIFE_MS: f64 = 60_000.0;
 /// The windows that may be submitted in one acceptance delay. Without pacing, a slow link would get
 /// each window as one batch, and be idle while the next is ordered.
 const PACING_GAIN: f64 = 1.25;
@@ -55,9 +56,11 @@ struct Flight {
     least_slack: f64,
     is_sampled: bool,
     probe: Option<Probe>,
+    /// Set if the probe directly followed the deals.
+    delivery: Option<Delivery>,
 }
 
-/// The pings behind the deals of an overdue batch.
+/// The pings behind the deals of a batch that is overdue, or that was dealt while the window was in use.
 struct Probe {
     sent_ms: u64,
     holder_count: usize,
@@ -68,6 +71,10 @@ struct Probe {
 }
 
 impl Probe {
+    fn new(sent_ms: u64, awaited: BTreeSet<AuditorId>) -> Self {
+        Self { sent_ms, holder_count: awaited.len(), awaited, has_timed_out: false }
+    }
+
     /// Whether most holders lack their deals, which no minority of faulty ones can feign.
     fn is_queued(&self) -> bool {
         2 * self.awaited.len() > self.holder_count
@@ -79,6 +86,29 @@ impl Probe {
     }
 }
 
+/// The deals that the replies to a probe have shown to be delivered.
+struct Delivery {
+    /// The length of each deal without a reply.
+    undelivered: BTreeMap<AuditorId, usize>,
+    /// How many of those may remain at the end. Their holders may be slow or faulty.
+    spare_count: usize,
+    byte_count: usize,
+}
+
+impl Delivery {
+    /// Returns whether the reply of `holder` completes the measurement.
+    fn add_reply(&mut self, holder: AuditorId) -> bool {
+        let Some(length) = self.undelivered.remove(&holder) else { return false };
+        self.byte_count += length;
+        self.undelivered.len() == self.spare_count
+    }
+
+    /// Returns 0 until so many have replied that faulty holders can feign only a third of the bytes.
+    fn get_proved_bytes(&self) -> usize {
+        if self.undelivered.len() <= self.spare_count { self.byte_count } else { 0 }
+    }
+}
+
 /// The closing of a batch whose deals waited too long in this gateway's uplink.
 pub(super) struct UplinkTimeout {
     /// Whether it was the only payment in flight, so that no smaller window can help it.
@@ -86,6 +116,9 @@ pub(super) struct UplinkTimeout {
     /// The holders that still lack their deals, if they are the majority.
     pub(super) queued_holders: BTreeSet<AuditorId>,
 }
+
+/// The time in a ping, and its recipients.
+pub(super) type Pings = (u64, BTreeSet<AuditorId>);
 
 pub(super) struct CongestionController {
     acceptance_timeout_ms: u64,
@@ -99,6 +132,9 @@ pub(super) struct CongestionController {
     /// The delay of the latest sample, or 0.
     pacing_delay_ms: f64,
     paced_until_ms: f64,
+    /// Whether the latest sample exceeded the target delay.
+    is_congested: bool,
+    last_ping_ms: u64,
     last_tick_ms: u64,
 }
 
@@ -114,6 +150,8 @@ impl CongestionController {
             round_trips: RoundTrips::default(),
             pacing_delay_ms: 0.0,
             paced_until_ms: 0.0,
+            is_congested: false,
+            last_ping_ms: 0,
             last_tick_ms: 0,
         }
     }
@@ -183,6 +221,7 @@ impl CongestionController {
             least_slack: 1.0,
             is_sampled: false,
             probe: None,
+            delivery: None,
         };
         self.flights.insert(batch, flight);
     }
@@ -221,15 +260,14 @@ impl CongestionController {
                 let bound = (flight.peak_bytes * (1.0 + slack / 2.0)).max(self.initial_bytes / 2.0);
                 self.window_bytes = self.window_bytes.min(bound);
             } else if is_accepted {
-                // The link has sent these bytes within the queueing delay, so it is at least this fast.
                 let accepted_bytes = accepted_count as f64 * flight.transaction_bytes;
-                let rate = accepted_bytes / queueing_ms.max(MIN_QUEUEING_DELAY_MS);
                 let bound = (flight.load_bytes * (1.0 + slack.min(flight.least_slack)))
-                    .max(rate * JUMP_DURATION_MS);
+                    .max(compute_proved_window(accepted_bytes, queueing_ms));
                 self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
             }
             self.flights.values_mut().for_each(|it| it.least_slack = it.least_slack.min(slack));
             self.pacing_delay_ms = (delay_ms as f64).min(MAX_PACING_DELAY_MS);
+            self.is_congested = slack < 0.0;
         }
         is_finished.then(|| self.finish_flight(batch))?
     }
@@ -244,20 +282,59 @@ impl CongestionController {
         })
     }
 
-    /// Returns whether to ping every auditor for its round trip, which matters only to a window in use.
-    pub(super) fn poll_round_trip_ping(&mut self, now_ms: u64, unordered_bytes: usize) -> bool {
+    fn is_window_in_use(&self, unordered_bytes: usize) -> bool {
         2.0 * self.count_bytes_in_flight(unordered_bytes) >= self.window_bytes
-            && self.round_trips.poll_ping(now_ms)
     }
 
-    /// Advances the timeouts, and returns the auditors to ping. `list_holders` returns the connected holders
-    /// of a batch, or `None` until its deals are sent.
+    /// Returns the time in a further ping. It exceeds that of every earlier one, so a reply shows that all
+    /// frames before this ping have arrived.
+    fn create_ping_time(&mut self, now_ms: u64) -> u64 {
+        self.last_ping_ms = now_ms.max(self.last_ping_ms + 1);
+        self.last_ping_ms
+    }
+
+    /// Returns the time in a ping to every auditor for its round trip, which matters only to a window in use.
+    pub(super) fn poll_round_trip_ping(
+        &mut self,
+        now_ms: u64,
+        unordered_bytes: usize,
+    ) -> Option<u64> {
+        (self.is_window_in_use(unordered_bytes) && self.round_trips.poll_ping(now_ms))
+            .then(|| self.create_ping_time(now_ms))
+    }
+
+    /// Records that the deals of `batch` are sent, with each of the `deal_lengths` to a connected holder. Returns
+    /// the pings that must follow them.
+    pub(super) fn record_deals(
+        &mut self,
+        now_ms: u64,
+        batch: u64,
+        unordered_bytes: usize,
+        deal_lengths: BTreeMap<AuditorId, usize>,
+    ) -> Option<Pings> {
+        if self.is_congested
+            || deal_lengths.len() < ACCEPTANCE_QUORUM
+            || !self.is_window_in_use(unordered_bytes)
+        {
+            return None;
+        }
+        let sent_ms = self.create_ping_time(now_ms);
+        let holders = BTreeSet::from_iter(deal_lengths.keys().copied());
+        let flight = self.flights.get_mut(&batch)?;
+        flight.probe = Some(Probe::new(sent_ms, holders.clone()));
+        let spare_count = holders.len() / 4;
+        flight.delivery = Some(Delivery { undelivered: deal_lengths, spare_count, byte_count: 0 });
+        Some((sent_ms, holders))
+    }
+
+    /// Advances the timeouts, and returns the pings for overdue batches. `list_holders` returns the connected
+    /// holders of a batch, or `None` until its deals are sent.
     pub(super) fn handle_tick(
         &mut self,
         now_ms: u64,
         unordered_bytes: usize,
         list_holders: impl Fn(u64) -> Option<BTreeSet<AuditorId>>,
-    ) -> BTreeSet<AuditorId> {
+    ) -> Pings {
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms);
         let used_bytes = self.idle_bytes.max(2.0 * self.count_bytes_in_flight(unordered_bytes));
         let unused_bytes = (self.window_bytes - used_bytes).max(0.0);
@@ -265,54 +342,77 @@ impl CongestionController {
             unused_bytes * (1.0 - (-(elapsed_ms as f64) / IDLE_HALF_LIFE_MS).exp2());
 
         let (step_ms, mut recipients) = (self.acceptance_timeout_ms / 3, BTreeSet::new());
+        let sent_ms = self.create_ping_time(now_ms);
         for (&batch, flight) in &mut self.flights {
-            let age_ms = now_ms - flight.ordered_at.time_ms;
+            let overdue_ms = flight.ordered_at.time_ms + step_ms;
             let is_large = flight.load_bytes >= MIN_PROBED_BYTES.min(self.window_bytes);
             match &mut flight.probe {
-                None if age_ms >= step_ms && is_large => {
+                None if now_ms >= overdue_ms && is_large => {
                     let Some(awaited) = list_holders(batch) else { continue };
                     recipients.extend(&awaited);
-                    let holder_count = awaited.len();
-                    flight.probe = Some(Probe {
-                        sent_ms: now_ms,
-                        holder_count,
-                        awaited,
-                        has_timed_out: false,
-                    });
+                    flight.probe = Some(Probe::new(sent_ms, awaited));
                 }
                 Some(probe)
                     if probe.is_queued()
                         && !probe.has_timed_out
-                        && now_ms >= probe.sent_ms + step_ms =>
+                        && now_ms >= probe.sent_ms.max(overdue_ms) + step_ms =>
                 {
                     probe.has_timed_out = true;
                     let bound = flight.load_bytes.min(self.initial_bytes) / 2.0;
-                    self.window_bytes = self.window_bytes.min(bound);
+                    (self.window_bytes, self.is_congested) = (self.window_bytes.min(bound), true);
                 }
                 _ => {}
             }
         }
-        recipients
+        (sent_ms, recipients)
     }
 
-    /// Handles the reply of `auditor` to the ping that was sent at `sent_ms`.
+    /// Handles the reply of `auditor` to the ping that was sent at `sent_ms`. A delivery shows the link's rate
+    /// sooner than a decision does, and without the delays of disks and witnesses.
     pub(super) fn handle_pong(&mut self, now_ms: u64, auditor: AuditorId, sent_ms: u64) {
-        let Some(round_trip_ms) = now_ms.checked_sub(sent_ms) else { return };
-        self.round_trips.record_round_trip(auditor, round_trip_ms);
-        self.stop_waiting(auditor, sent_ms);
+        if sent_ms > self.last_ping_ms {
+            return;
+        }
+        self.round_trips.record_round_trip(auditor, now_ms.saturating_sub(sent_ms));
+        let mut has_sample = false;
+        for flight in self.flights.values_mut() {
+            let Some(probe) = flight.probe.as_mut().filter(|it| it.sent_ms <= sent_ms) else {
+                continue;
+            };
+            probe.awaited.remove(&auditor);
+            has_sample |= flight.delivery.as_mut().is_some_and(|it| it.add_reply(auditor));
+        }
+        if has_sample && !self.is_congested {
+            self.open_window_to_deliveries(now_ms);
+        }
+    }
+
+    /// Batches that were sent together share the link, so each counts with those that followed it.
+    fn open_window_to_deliveries(&mut self, now_ms: u64) {
+        let (mut byte_count, mut start_ms) = (0, now_ms);
+        let flights = self.flights.values().rev();
+        for (probe, delivery) in
+            flights.filter_map(|it| it.probe.as_ref().zip(it.delivery.as_ref()))
+        {
+            byte_count += delivery.get_proved_bytes();
+            start_ms = start_ms.min(probe.sent_ms);
+            let queueing_ms = self.round_trips.subtract_round_trip(now_ms - start_ms);
+            let bound = compute_proved_window(byte_count as f64, queueing_ms as f64);
+            self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
+        }
     }
 
     /// Stops waiting for `auditor`, whose queue has ended with its connection.
     pub(super) fn handle_disconnection(&mut self, auditor: AuditorId) {
-        self.stop_waiting(auditor, u64::MAX);
-    }
-
-    fn stop_waiting(&mut self, auditor: AuditorId, sent_ms: u64) {
-        let probes = self.flights.values_mut().filter_map(|flight| flight.probe.as_mut());
-        for probe in probes.filter(|probe| probe.sent_ms <= sent_ms) {
+        for probe in self.flights.values_mut().filter_map(|flight| flight.probe.as_mut()) {
             probe.awaited.remove(&auditor);
         }
     }
+}
+
+/// The link has sent `byte_count` bytes within `queueing_ms`, so it is at least that fast.
+fn compute_proved_window(byte_count: f64, queueing_ms: f64) -> f64 {
+    byte_count / queueing_ms.max(MIN_QUEUEING_DELAY_MS) * JUMP_DURATION_MS
 }
 
 #[cfg(test)]
@@ -332,7 +432,7 @@ mod tests {
     impl Harness {
         fn new(round_trip_ms: u64) -> Self {
             let mut controller = CongestionController::new(3000, 1);
-            controller.handle_pong(round_trip_ms, AuditorId(0), 0);
+            (0..12).for_each(|id| controller.handle_pong(round_trip_ms, AuditorId(id), 0));
             Self { controller, now: Now::default(), holder_count: 10 }
         }
 
@@ -368,16 +468,30 @@ mod tests {
             for _ in 0..30 {
                 self.advance(100, 1);
                 let now_ms = self.now.time_ms;
-                for holder in self
-                    .controller
-                    .handle_tick(now_ms, 0, list_holders)
-                    .into_iter()
-                    .take(reply_count.into())
-                {
-                    self.controller.handle_pong(now_ms, holder, now_ms);
+                let (sent_ms, holders) = self.controller.handle_tick(now_ms, 0, list_holders);
+                for holder in holders.into_iter().take(reply_count.into()) {
+                    self.controller.handle_pong(now_ms, holder, sent_ms);
                 }
             }
             self.controller.record_decisions(self.now, 0, 0, true)
+        }
+
+        /// Orders a batch and deals it to 12 holders. Returns the time in the pings behind the deals.
+        fn deal_batch(&mut self, byte_count: usize) -> Option<u64> {
+            let batch = self.controller.flights.len() as u64;
+            self.controller.record_ordering(self.now, batch, 128, byte_count, 0);
+            // The last 4 deals are twice as long as the others.
+            let deal_lengths =
+                (0..12).map(|id| (AuditorId(id), byte_count / if id < 8 { 16 } else { 8 }));
+            Some(
+                self.controller.record_deals(self.now.time_ms, batch, 0, deal_lengths.collect())?.0,
+            )
+        }
+
+        fn reply_to_ping(&mut self, sent_ms: u64, delay_ms: u64, reply_count: u16) {
+            for holder in (0..reply_count).map(AuditorId) {
+                self.controller.handle_pong(sent_ms + delay_ms, holder, sent_ms);
+            }
         }
 
         fn get_window(&self) -> usize {
@@ -447,19 +561,65 @@ mod tests {
     }
 
     #[test]
-    fn idle_window_returns_to_its_initial_size() {
+    fn idle_window_outlasts_a_pause_and_returns_to_its_initial_size() {
         let mut harness = Harness::new(0);
         harness.run_round(4 << 20, 1, 50, 1);
         assert_eq!(harness.get_window(), 80 << 20);
-        harness.controller.handle_tick(60_000, 0, |_| None);
+        for (now_ms, expected_mib) in [(60_000, 42), (1_800_000, 4)] {
+            harness.controller.handle_tick(now_ms, 0, |_| None);
+            assert_eq!(harness.get_window(), expected_mib << 20);
+        }
+    }
+
+    #[test]
+    fn delivery_to_three_quarters_of_the_holders_opens_the_window_before_the_decision() {
+        for (reply_count, expected_mib) in [(8, 4), (9, 50), (12, 50)] {
+            let mut harness = Harness::new(30);
+            let sent_ms = harness.deal_batch(4 << 20).unwrap();
+            harness.reply_to_ping(sent_ms, 80, reply_count);
+            assert_eq!(harness.get_window(), expected_mib << 20, "{reply_count} replies");
+        }
+    }
+
+    #[test]
+    fn batches_that_were_sent_together_prove_the_sum_of_their_rates() {
+        let mut harness = Harness::new(30);
+        let sent_times_ms = [(); 2].map(|()| harness.deal_batch(2 << 20).unwrap());
+        harness.reply_to_ping(sent_times_ms[1], 80 + sent_times_ms[0] - sent_times_ms[1], 9);
+        assert_eq!(harness.get_window(), 50 << 20);
+    }
+
+    #[test]
+    fn reply_to_a_ping_before_the_deals_shows_no_delivery() {
+        let mut harness = Harness::new(30);
+        let sent_ms = harness.controller.poll_round_trip_ping(0, 4 << 20).unwrap();
+        harness.deal_batch(4 << 20).unwrap();
+        harness.reply_to_ping(sent_ms, 30, 12);
         assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn disconnections_show_no_delivery() {
+        let mut harness = Harness::new(30);
+        let sent_ms = harness.deal_batch(4 << 20).unwrap();
+        (1..12).for_each(|id| harness.controller.handle_disconnection(AuditorId(id)));
+        harness.reply_to_ping(sent_ms, 30, 1);
+        assert_eq!(harness.get_window(), 4 << 20);
+    }
+
+    #[test]
+    fn delivery_is_not_measured_for_an_unused_window_or_after_a_late_decision() {
+        assert_eq!(Harness::new(30).deal_batch(1 << 20), None);
+        let mut harness = Harness::new(30);
+        harness.run_round(4 << 20, 1, 1000, 20);
+        assert_eq!(harness.deal_batch(4 << 20), None);
     }
 
     #[test]
     fn late_ping_of_a_stalled_gateway_gets_its_whole_timeout() {
         let (mut harness, list_holders) = (Harness::new(0), |_| Some([AuditorId(0)].into()));
         harness.controller.record_ordering(harness.now, 0, 100, 4 << 20, 0);
-        assert_eq!(harness.controller.handle_tick(2500, 0, list_holders).len(), 1);
+        assert_eq!(harness.controller.handle_tick(2500, 0, list_holders).1.len(), 1);
         for (now_ms, expected_bytes) in [(3400, 4 << 20), (3500, 2 << 20)] {
             harness.controller.handle_tick(now_ms, 0, list_holders);
             assert_eq!(harness.get_window(), expected_bytes);

@@ -143,8 +143,9 @@ impl Submissions {
             initial_length - length,
             length,
         );
-        if self.congestion.poll_round_trip_ping(now.time_ms, pipeline.count_unordered_bytes()) {
-            send_pings(now.time_ms, &ledger.connected_auditors, outbox);
+        let unordered_bytes = pipeline.count_unordered_bytes();
+        if let Some(sent_ms) = self.congestion.poll_round_trip_ping(now.time_ms, unordered_bytes) {
+            send_pings(sent_ms, &ledger.connected_auditors, outbox);
         }
     }
 
@@ -158,15 +159,11 @@ impl Submissions {
         for entry in self.payments.pipeline.poll_resubmissions(now) {
             ledger.follower.broadcast_entry(now.time_ms, entry, outbox);
         }
-        let list_holders = |batch| {
-            let own_batch =
-                self.own_batches.get(&batch).filter(|it| !it.assignment.committees.is_empty())?;
-            let holders = own_batch.assignment.committees.iter().flat_map(|it| it.auditors());
-            Some(holders.filter(|it| ledger.connected_auditors.contains(it)).collect())
-        };
+        let list_holders = |batch| self.own_batches.get(&batch)?.list_connected_holders(ledger);
         let unordered_bytes = self.payments.pipeline.count_unordered_bytes();
-        let recipients = self.congestion.handle_tick(now.time_ms, unordered_bytes, list_holders);
-        send_pings(now.time_ms, &recipients, outbox);
+        let (sent_ms, recipients) =
+            self.congestion.handle_tick(now.time_ms, unordered_bytes, list_holders);
+        send_pings(sent_ms, &recipients, outbox);
     }
 
     pub(crate) fn handle_pong(&mut self, now_ms: u64, auditor: AuditorId, sent_ms: u64) {
@@ -244,8 +241,8 @@ impl Submissions {
     }
 }
 
-fn send_pings(now_ms: u64, auditors: &BTreeSet<AuditorId>, outbox: &mut Outbox) {
+fn send_pings(sent_ms: u64, auditors: &BTreeSet<AuditorId>, outbox: &mut Outbox) {
     for &auditor in auditors {
-        outbox.send(NodeId::Auditor(auditor), &Message::Ping(now_ms));
+        outbox.send(NodeId::Auditor(auditor), &Message::Ping(sent_ms));
     }
 }

@@ -1,6 +1,6 @@
 //! A batch that this gateway dealt: its deals, the holders' votes and its certificate parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curlew_crypto::{Digest, Seat};
@@ -17,6 +17,7 @@ use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
 
 use super::dealer::{Dealer, group_seats_by_holder};
 use super::jobs::Dealt;
+use crate::ledger::LedgerView;
 
 /// An event, by its block and its index there.
 #[derive(Clone)]
@@ -149,6 +150,16 @@ impl OwnBatch {
         for (holder, frame) in dealt.frames {
             outbox.send_frame(NodeId::Auditor(holder), frame);
         }
+    }
+
+    /// Returns `None` until the deals are sent.
+    pub(super) fn list_connected_holders(
+        &self,
+        ledger: &LedgerView,
+    ) -> Option<BTreeSet<AuditorId>> {
+        let holders = self.assignment.committees.iter().flat_map(Committee::auditors);
+        self.proof_root
+            .map(|_| holders.filter(|it| ledger.connected_auditors.contains(it)).collect())
     }
 
     pub(crate) fn resend_deal(&self, auditor: AuditorId, outbox: &mut Outbox) {

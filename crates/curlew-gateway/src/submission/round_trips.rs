@@ -38,10 +38,20 @@ impl RoundTrips {
     /// Records that a batch was decided `delay_ms` after its ordering, and returns how much of that
     /// was not distance. A deal, an acknowledgement, a receipt and a vote make two round trips.
     pub(super) fn record_decision(&mut self, delay_ms: u64) -> u64 {
-        let least_ms = self.least_acceptance_ms.map_or(delay_ms, |it| it.min(delay_ms));
-        self.least_acceptance_ms = Some(least_ms);
+        self.least_acceptance_ms =
+            Some(self.least_acceptance_ms.map_or(delay_ms, |it| it.min(delay_ms)));
+        delay_ms - self.get_path_delay_ms()
+    }
+
+    /// Returns how much of the `delay_ms` of a ping's reply was not distance.
+    pub(super) fn subtract_round_trip(&self, delay_ms: u64) -> u64 {
+        delay_ms.saturating_sub(self.get_path_delay_ms() / 2)
+    }
+
+    fn get_path_delay_ms(&self) -> u64 {
         // No minority of auditors can move the median outside the others' range.
         let median_ms = self.least_times_ms.values().sorted().nth(self.least_times_ms.len() / 2);
-        delay_ms - median_ms.map_or(0, |it| 2 * it).min(least_ms).min(MAX_PATH_DELAY_MS)
+        let max_ms = self.least_acceptance_ms.unwrap_or(u64::MAX).min(MAX_PATH_DELAY_MS);
+        median_ms.map_or(0, |it| 2 * it).min(max_ms)
     }
 }

@@ -2,6 +2,7 @@
 
 use curlew_api::Wait;
 use curlew_gateway::Request;
+use curlew_messages::entry::EntryBody;
 use curlew_rules::{Policy, SizeClass};
 use curlew_sim::{Config, Fault, LinkConditions, Simulation};
 
@@ -229,6 +230,19 @@ fn uplink_that_slows_down_refuses_no_payment_and_sends_no_refused_deals() {
 }
 
 #[test]
+fn uplink_that_slows_down_during_a_pause_refuses_no_payment() {
+    let mut simulation = start_with_uplink(1000.0, 30, 1);
+    let payments = simulation.submit_payments(MEMBER, 500, 0);
+    wait_for_verdicts(&mut simulation, &payments);
+    simulation.limit_uplink(GATEWAY, 20.0);
+    simulation.run_for(60_000);
+    let payments = simulation.submit_payments(MEMBER, 1000, 0);
+    wait_for_verdicts(&mut simulation, &payments);
+    assert!(count_refused_attempts(&simulation) > 0, "the window did not outlast the pause");
+    assert_clean(simulation);
+}
+
+#[test]
 fn uplink_below_the_initial_window_refuses_no_payment() {
     let mut simulation = start_with_uplink(0.5, 30, 1);
     let payments = simulation.submit_payments(MEMBER, 100, 0);
@@ -259,8 +273,39 @@ fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
         assert_clean(simulation);
         duration_ms
     });
-    // A further ordering takes 5 one-way delays.
-    assert!(durations_ms[1] + 250 <= durations_ms[0], "{durations_ms:?}");
+    // One round takes 10 one-way delays, the wait for a block and the sending. A further ordering takes 5,
+    // during which the first batch is sent.
+    assert!(durations_ms[1] <= 950 && durations_ms[1] + 200 <= durations_ms[0], "{durations_ms:?}");
+}
+
+#[test]
+fn fast_uplink_orders_a_first_burst_before_slow_holders_acknowledge_any_of_it() {
+    let mut simulation = start_with_uplink(1000.0, 30, 1);
+    simulation.set_frame_delay(|_, _, frame| match decode_entry(frame) {
+        Some(EntryBody::Report(_)) => 900,
+        _ => 0,
+    });
+    let payments = simulation.submit_payments(MEMBER, 1000, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| {
+        it.batches().values().map(|it| it.batch.size()).sum::<usize>() == payments.len()
+    }));
+    assert_eq!(count_known_acceptances(&simulation, GATEWAY), 0);
+    wait_for_verdicts(&mut simulation, &payments);
+    assert_eq!(count_refused_attempts(&simulation), 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn burst_after_a_pause_needs_no_new_measurement() {
+    let mut simulation = start_with_uplink(1000.0, 100, 1);
+    let durations_ms = [(); 2].map(|()| {
+        simulation.run_for(20_000);
+        let payments = simulation.submit_payments(MEMBER, 500, 0);
+        wait_for_verdicts(&mut simulation, &payments)
+    });
+    assert!(durations_ms[1] + 150 <= durations_ms[0], "{durations_ms:?}");
+    assert_eq!(count_refused_attempts(&simulation), 0);
+    assert_clean(simulation);
 }
 
 #[test]
