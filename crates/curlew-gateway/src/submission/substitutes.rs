@@ -15,7 +15,7 @@ use super::own_batch::{LateSeat, OwnBatch, Substitutes};
 use crate::ledger::LedgerView;
 
 impl Submissions {
-    /// Deals a seat whose holder was late in an earlier batch to one substitute without waiting for
+    /// Deals a seat whose holder is disconnected, or was late in an earlier batch, to one substitute without waiting for
     /// notices, if the lane has an outside firm to spare.
     pub(crate) fn deal_seats_of_late_auditors(
         &mut self,
@@ -27,13 +27,14 @@ impl Submissions {
             return;
         };
         let lane_auditors = &assignment.lane_auditors;
-        if lane_auditors.len() <= MIN_SUBSTITUTION_FIRM_COUNT
-            || !lane_auditors.iter().any(|auditor| self.late_auditors.contains(auditor))
+        let is_late =
+            |id: &_| self.late_auditors.contains(id) || !ledger.connected_auditors.contains(id);
+        if lane_auditors.len() <= MIN_SUBSTITUTION_FIRM_COUNT || !lane_auditors.iter().any(is_late)
         {
             return;
         }
         let seats = assignment.committees.iter().enumerate().filter_map(|(index, committee)| {
-            let (seat, _) = committee.seats().find(|(_, id)| self.late_auditors.contains(id))?;
+            let (seat, _) = committee.seats().find(|(_, id)| is_late(id))?;
             Some((index, seat))
         });
         self.deal_to_substitutes(batch, &seats.collect(), ledger, outbox);
