@@ -28,6 +28,7 @@ use commonware_utils::{NZU32, NZUsize};
 use curlew_crypto::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
 
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
@@ -127,6 +128,8 @@ pub struct Receivers {
     pub requests: Receiver<Envelope<Request>>,
     pub responses: Receiver<Envelope<Response>>,
     pub simplex: SimplexChannels,
+    /// The peers whose connections have failed. A full queue drops further ones.
+    pub disconnections: mpsc::Receiver<PeerKey>,
 }
 
 /// Simplex blocks a peer for a message of another epoch, so each epoch has its own subchannels.
@@ -177,9 +180,15 @@ pub fn start_network(
     ]
     .map(Budgets::new);
     let inner = create_upgrader(private_key.clone());
+    let (sender, disconnections) = mpsc::channel(MAX_TRACKED_NODE_COUNT);
     let network_config = configure_network(
         config,
-        ChargingUpgrader { inner, budgets: inbound_budgets, added_delay: config.added_delay },
+        ChargingUpgrader {
+            inner,
+            budgets: inbound_budgets,
+            disconnections: sender,
+            added_delay: config.added_delay,
+        },
     );
     let mux_context = context.child("mux");
     let (backoff, aliases) = (DialBackoff::default(), HostAliases::default());
@@ -226,6 +235,7 @@ pub fn start_network(
         requests: requests.1,
         responses: responses.1,
         simplex,
+        disconnections,
     };
     Ok((
         senders,

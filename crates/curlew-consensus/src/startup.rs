@@ -74,6 +74,9 @@ async fn start_node(
     spawn_task(context.child("forwards"), &node, |_, node| {
         ordering::receive_forwards(node, receivers.forwards)
     });
+    spawn_task(context.child("disconnections"), &node, |_, node| {
+        ordering::receive_disconnections(node, receivers.disconnections)
+    });
     spawn_task(context.child("scheduler"), &node, |_, node| ordering::run_scheduler(node));
     spawn_task(context.child("votes"), &node, |_, node| ordering::save_peer_votes(node));
     spawn_task(context.child("server"), &node, |_, node| {

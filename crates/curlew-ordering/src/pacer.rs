@@ -26,7 +26,7 @@ const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(3);
 
 /// The current view, and the inputs of the block interval.
 pub struct Pacer {
-    min_interval: Duration,
+    pub(crate) min_interval: Duration,
     node_count: u64,
     view: u64,
     pub(crate) view_entered_at: Instant,

@@ -2,7 +2,7 @@
 
 mod slow_leaders;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -84,6 +84,8 @@ pub struct Scheduler<C> {
     monitor: LeaderMonitor,
     /// The node indices of the leaders that the ledger skips.
     skipped_leaders: BTreeSet<usize>,
+    /// By node index, until when the end of its connection makes this node skip its views.
+    disconnected_until: BTreeMap<usize, Instant>,
     /// The latest view whose leader timeout was expired early.
     skipped_view: u64,
 }
@@ -105,6 +107,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
             announced: (0, 0, false),
             monitor: LeaderMonitor::default(),
             skipped_leaders: BTreeSet::new(),
+            disconnected_until: BTreeMap::new(),
             skipped_view: 0,
         }
     }
@@ -118,6 +121,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         (self.committee, self.is_voting) = (committee, false);
         (self.distances, self.monitor, self.skipped_leaders, self.skipped_view) =
             Default::default();
+        self.disconnected_until.clear();
         self.mempool.enter_epoch();
         self.mempool.quotas.enter_epoch(self.leaders().node_count());
         self.pacer.enter_epoch(self.leaders().node_count(), now);
@@ -262,6 +266,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         if self.leaders().own_index.is_none() {
             return actions;
         }
+        self.disconnected_until.retain(|_, end_time| now < *end_time);
         let (epoch, is_leader) = (self.leaders().epoch, self.is_leader(view));
         if view == self.pacer.get_view() && self.is_skipped(view) && self.skipped_view < view {
             (self.skipped_view, actions.skips_leader) = (view, true);

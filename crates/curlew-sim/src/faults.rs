@@ -161,7 +161,7 @@ impl Simulation {
             }
             NodeId::Ledger(firm) => {
                 self.servers.remove(&firm);
-                self.ordering.nodes.remove(&firm);
+                self.stop_scheduler(firm);
                 let disk_state = self.bound_log_loss(firm, disk_state);
                 self.lose_segment_files(firm, disk_state);
                 self.crash_witness(firm, disk_state);

@@ -22,6 +22,7 @@ const PROBE_INTERVAL_MS: u64 = 500;
 pub(crate) enum OrderingInput {
     Timer,
     Forward(FirmId, Forward),
+    Disconnection(FirmId),
     Proposal(Rc<ProposedBlock>),
     Notarization {
         view: u64,
@@ -159,6 +160,15 @@ impl Simulation {
         self.set_scheduler_timer(firm, self.now_ms());
     }
 
+    /// Ends the scheduler of `firm`, and its connections to the other nodes.
+    pub(crate) fn stop_scheduler(&mut self, firm: FirmId) {
+        self.ordering.nodes.remove(&firm);
+        for peer in Vec::from_iter(self.ordering.nodes.keys().copied()) {
+            let time_ms = self.transmit_to_peer(firm, peer, 0);
+            self.schedule_ordering_input(peer, time_ms, OrderingInput::Disconnection(firm));
+        }
+    }
+
     /// Submits an `entry` that the running node of `firm` has created.
     pub(crate) fn submit_entry(&mut self, firm: FirmId, entry: Bytes) {
         let now = self.ordering.to_instant(self.now_ms());
@@ -242,6 +252,9 @@ impl Simulation {
             OrderingInput::Forward(origin, Forward { view, entries, .. }) => {
                 let entries = entries.into_iter().map(Entry::new).collect();
                 scheduler.handle_forward(origin.0.into(), view, entries);
+            }
+            OrderingInput::Disconnection(peer) => {
+                scheduler.handle_disconnection(peer.0.into(), now)
             }
             OrderingInput::Proposal(block) => {
                 let byte_count = block.entries.iter().map(Bytes::len).sum();

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, IoBuf, IoBufs, Sink, Stream};
 use commonware_stream::{Receiver, Upgrader};
 use rand_core::CryptoRng;
+use tokio::sync::mpsc;
 
 use super::PeerKey;
 use super::budget::Budgets;
@@ -23,6 +24,8 @@ const PING_PREFIX: u8 = 1;
 pub struct ChargingUpgrader<U> {
     pub inner: U,
     pub budgets: Budgets,
+    /// Gets each peer whose connection fails.
+    pub disconnections: mpsc::Sender<PeerKey>,
     /// [`Config::added_delay`](crate::Config::added_delay).
     pub added_delay: Duration,
 }
@@ -31,6 +34,7 @@ pub struct ChargingReceiver<R> {
     inner: R,
     peer: PeerKey,
     budgets: Budgets,
+    disconnections: mpsc::Sender<PeerKey>,
 }
 
 impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
@@ -57,7 +61,15 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
         let (sender, inner) =
             self.inner.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await?;
         let inner = DelayedReceiver::new(inner, self.added_delay);
-        Ok((sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
+        Ok((
+            sender,
+            ChargingReceiver {
+                inner,
+                peer,
+                budgets: self.budgets,
+                disconnections: self.disconnections,
+            },
+        ))
     }
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
@@ -76,7 +88,16 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
         let (peer, sender, inner) =
             self.inner.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
         let inner = DelayedReceiver::new(inner, self.added_delay);
-        Ok((peer.clone(), sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
+        Ok((
+            peer.clone(),
+            sender,
+            ChargingReceiver {
+                inner,
+                peer,
+                budgets: self.budgets,
+                disconnections: self.disconnections,
+            },
+        ))
     }
 }
 
@@ -86,7 +107,9 @@ impl<R: Receiver> Receiver for ChargingReceiver<R> {
     /// Drops what exceeds a budget. Waiting for space would stall the peer's other channels.
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
         loop {
-            let frame = Bytes::from(self.inner.recv().await?.coalesce());
+            let report_failure = |_: &_| drop(self.disconnections.try_send(self.peer.clone()));
+            let frame =
+                Bytes::from(self.inner.recv().await.inspect_err(report_failure)?.coalesce());
             let channel = match *frame {
                 [PING_PREFIX] => return Ok(frame.into()),
                 // An empty message would be queued without its buffer, and so without a charge.

@@ -25,7 +25,7 @@ struct TestNode {
     receivers: Receivers,
     /// Epoch 0 carries only the markers of [`flush_messages`].
     epochs: [EpochChannels; 2],
-    _connections: Connections,
+    connections: Connections,
 }
 
 fn run_with_nodes(test: impl AsyncFnOnce([TestNode; 3])) {
@@ -48,7 +48,7 @@ fn run_with_nodes(test: impl AsyncFnOnce([TestNode; 3])) {
             let simplex = &mut receivers.simplex;
             let epochs =
                 [simplex.open_epoch(0).await.unwrap(), simplex.open_epoch(1).await.unwrap()];
-            nodes.push(TestNode { key, senders, receivers, epochs, _connections: connections });
+            nodes.push(TestNode { key, senders, receivers, epochs, connections });
         }
         let Ok([mut first, mut second, mut third]) = <[_; 3]>::try_from(nodes) else {
             unreachable!()
@@ -115,6 +115,14 @@ fn unread_epoch_holds_one_budget_of_a_peer_and_the_votes_of_others() {
             }
             assert_eq!(lengths, vec![length; max_count]);
         }
+    });
+}
+
+#[test]
+fn end_of_a_connection_is_reported_with_its_peer() {
+    run_with_nodes(async |[mut observer, peer, _other]| {
+        peer.connections.update(|sets| sets.ordering.clear());
+        assert_eq!(observer.receivers.disconnections.recv().await, Some(peer.key));
     });
 }
 

@@ -17,7 +17,7 @@ pub use engine::{VoteJournal, run_engine};
 pub use journal::JournalStorage;
 pub use progress::{PeerStatus, Progress, save_peer_votes};
 pub use proposal::{EntrySelection, Proposal, receive_proposals};
-pub use scheduler::{Scheduler, receive_forwards, run_scheduler};
+pub use scheduler::{Scheduler, receive_disconnections, receive_forwards, run_scheduler};
 
 type Activity = types::Activity<Scheme, sha256::Digest>;
 type Certificate = types::Certificate<Scheme, sha256::Digest>;

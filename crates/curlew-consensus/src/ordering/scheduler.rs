@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use curlew_ordering::{Entry, Forward, Recipient, ViewTimeouts};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::committee::ValidatorSet;
 use crate::context::PacedClock;
@@ -120,4 +120,18 @@ pub async fn receive_forwards(
             }
         });
     }
+}
+
+pub async fn receive_disconnections(
+    node: Arc<Node>,
+    mut peers: mpsc::Receiver<PeerKey>,
+) -> Result<(), ConsensusError> {
+    while let Some(peer) = peers.recv().await {
+        node.scheduler.update(|state| {
+            if let Some(index) = state.committee.find_index(&peer) {
+                state.handle_disconnection(index, Instant::now());
+            }
+        });
+    }
+    Err(ConsensusError::TaskStopped("network"))
 }

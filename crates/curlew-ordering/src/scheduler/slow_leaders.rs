@@ -1,10 +1,11 @@
-//! Measures how late the proposals are, and skips the leaders that the ledger has found slow.
+//! Measures how late the proposals are, and skips the leaders that are disconnected or that the ledger
+//! has found slow.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::Scheduler;
-use crate::LeaderSchedule;
+use crate::{LeaderSchedule, ViewTimeouts};
 
 impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     /// Sets the node indices of the leaders that the ledger skips.
@@ -17,10 +18,18 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         self.monitor.list_slow_nodes().filter(|&index| Some(index) != self.leaders().own_index)
     }
 
-    /// Whether `view` is nullified without a proposal. All nodes take the skipped leaders from the ledger,
+    /// Handles the end of the connection to the node at `index`, through which its proposals arrive. Its views
+    /// are skipped until Simplex does so for its inactivity.
+    pub fn handle_disconnection(&mut self, index: usize, now: Instant) {
+        let duration = ViewTimeouts::new(self.pacer.min_interval).inactivity;
+        self.disconnected_until.insert(index, now + duration);
+    }
+
+    /// Whether `view` is nullified without a proposal. All nodes take the slow leaders from the ledger,
     /// since a few votes to nullify can spoil a view. After `f + 1` views without a finalization they skip none.
     pub fn is_skipped(&self, view: u64) -> bool {
-        self.skipped_leaders.contains(&self.leaders().get_leader_index(view))
+        let index = self.leaders().get_leader_index(view);
+        (self.skipped_leaders.contains(&index) || self.disconnected_until.contains_key(&index))
             && view <= self.pacer.finalized_view + self.leaders().fault_tolerance() as u64 + 1
     }
 
@@ -99,6 +108,24 @@ mod tests {
             let forwards = scheduler.poll_actions(now).forwards;
             assert_eq!(Vec::from_iter(forwards.iter().map(|(_, forward)| forward.view)), expected);
         }
+    }
+
+    #[test]
+    fn disconnected_leader_is_skipped_until_it_counts_as_inactive() {
+        for (elapsed_ms, is_expected) in [(349, true), (350, false)] {
+            let (mut scheduler, now) = run_views(5, &[]);
+            scheduler.handle_disconnection(3, now);
+            let actions = scheduler.poll_actions(now + Duration::from_millis(elapsed_ms));
+            assert_eq!(actions.skips_leader, is_expected);
+        }
+    }
+
+    #[test]
+    fn disconnection_after_the_proposal_skips_nothing() {
+        let (mut scheduler, now) = run_views(5, &[]);
+        scheduler.handle_proposal(51, &[], 0, now);
+        scheduler.handle_disconnection(3, now);
+        assert!(!scheduler.poll_actions(now).skips_leader);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use curlew_messages::liveness::LivenessReport;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
-use curlew_sim::{Config, Fault, LinkConditions, Load, PausePattern, Simulation};
+use curlew_sim::{Config, DiskState, Fault, LinkConditions, Load, PausePattern, Simulation};
 
 use crate::ledger::Chain;
 use crate::liveness::create_reports;
@@ -218,4 +218,41 @@ fn firm_that_falls_silent_under_load_is_suspended_whatever_the_phase_of_its_hear
         // Its heartbeats alone take up to 500 ms, and the reports 100 ms more.
         assert!(load_until(&mut simulation, 450, |it| get_suspended(it).len() == 3), "{load_ms}");
     }
+}
+
+#[test]
+fn leader_whose_connections_close_is_skipped_without_a_timeout() {
+    let mut simulation = start_simulation(create_config(1));
+    load_until(&mut simulation, 1000, |_| false);
+    // One of these leads within the next 4 views.
+    let crashed = [1, 5, 9].map(|index| NodeId::Ledger(FirmId(index)));
+    simulation.begin_fault(Fault::Crash(crashed.into(), DiskState::Current));
+    let height = simulation.blocks().len();
+    load_until(&mut simulation, 500, |_| false);
+    // A leader timeout takes as long as 4 blocks.
+    let block_count = simulation.blocks().len() - height;
+    assert!(block_count >= 10, "{block_count} blocks");
+    assert_clean(simulation);
+}
+
+#[test]
+fn seats_of_a_disconnected_holder_go_to_a_substitute_without_a_notice() {
+    let mut simulation = start_simulation(create_config(1));
+    simulation.run_for(3000);
+    let notices = capture_frames(&mut simulation, false, |it| matches!(it, Message::LateSeats(..)));
+    let payments = simulation.submit_payments(MEMBER, 20, 0);
+    // The block is proposed by then, so the holder is in its draw.
+    simulation.run_for(40);
+    simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(SLOW_AUDITOR)], DiskState::Current));
+    let has_verdict = |it: &Simulation, payment| {
+        it.get_state(payment).is_some_and(|it| it.get_outcome().is_some())
+    };
+    assert!(
+        simulation.run_until(1000, |it| payments.iter().all(|&payment| has_verdict(it, payment)))
+    );
+    assert!(notices.borrow().is_empty());
+    assert!(
+        (0..20).any(|index| simulation.batches()[&1].list_holders(index).contains(&SLOW_AUDITOR))
+    );
+    assert_clean(simulation);
 }
