@@ -33,6 +33,10 @@ pub const MAX_BLOCK_ENTRIES: usize = 8192;
 /// The most time that one block accounts for, and the time between the blocks of an idle ledger.
 pub const MAX_ELAPSED_MS: u32 = 1000;
 
+/// How often a node measures the round trip to each other one. A multiple of 100 ms would lock to the period
+/// of a CPU quota, and could find a throttled node timely in every probe.
+pub const PROBE_INTERVAL_MS: u64 = 530;
+
 /// Returns the digest by which blocks and mempools identify `entry`.
 pub fn hash_entry(entry: &[u8]) -> Digest {
     Digest::compute("consensus/entry", entry)

@@ -8,15 +8,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
-use curlew_ordering::{Entry, Forward, LeaderSchedule, Recipient, Scheduler, ViewTimeouts};
+use curlew_ordering::{
+    Entry, Forward, LeaderSchedule, PROBE_INTERVAL_MS, Recipient, Scheduler, ViewTimeouts,
+};
 
 use crate::Simulation;
 use crate::ledger_host::MempoolAccess;
 use crate::scheduler::Input;
 use crate::voting::{NodeTimes, ProposedBlock};
-
-/// How often a node measures the round trip to each other one.
-const PROBE_INTERVAL_MS: u64 = 500;
 
 /// What Simplex, the executor or a peer tells a scheduler.
 pub(crate) enum OrderingInput {
@@ -289,14 +288,16 @@ impl Simulation {
         if now_ms < node.probe_due_ms {
             return;
         }
-        node.probe_due_ms = now_ms + PROBE_INTERVAL_MS;
+        // A real node has a timer for its probes, so their phase is not that of its other input.
+        let sent_ms = now_ms - (now_ms - node.probe_due_ms) % PROBE_INTERVAL_MS;
+        node.probe_due_ms = sent_ms + PROBE_INTERVAL_MS;
         let is_running = |peer: &FirmId| self.processes[&NodeId::Ledger(*peer)].is_running();
         for peer in self.fixture.network.firms().filter(is_running) {
             let [own, other] = [firm, peer].map(NodeId::Ledger);
             let delays_ms =
                 [(own, other), (other, own)].map(|it| self.paths.get_conditions(it).delay_ms);
-            let reply_ms = self.processes[&other].get_resumption_ms(now_ms + delays_ms[0]);
-            let round_trip = Duration::from_millis(reply_ms + delays_ms[1] - now_ms);
+            let reply_ms = self.processes[&other].get_resumption_ms(sent_ms + delays_ms[0]);
+            let round_trip = Duration::from_millis(reply_ms + delays_ms[1] - sent_ms);
             node.scheduler.record_round_trip(peer.0.into(), round_trip);
         }
     }

@@ -13,7 +13,7 @@ use crate::network::PeerKey;
 use crate::node::Node;
 use crate::storage::run_blocking;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(curlew_ordering::PROBE_INTERVAL_MS);
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Counted from the request, so that an answer buffered during a pause has expired.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
