@@ -33,6 +33,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Where the time goes](where-the-time-goes.md)
 - [Latency and cost at 12 keys](cost-at-12-keys.md)
 - [Shortening the path after vote receipts](shorter-path.md)
+- [The tail at 20,000 payments a second](latency-tail.md)
 - [What a message costs](link-cost.md)
 - [The ledger nodes' work for each block](ledger-cost.md)
 - [The cost of an idle network](idle-cost.md)
