@@ -85,6 +85,8 @@ impl<'a, E: Exchange> WideLane<'a, E> {
             let start = products.len();
             products.resize(start + get_length(terms), Element::ZERO);
             for [left, right] in terms {
+                let (actual, expected) = ([left.len(), right.len()], [get_length(terms); 2]);
+                assert_eq!(actual, expected, "lengths of the left and the right column");
                 let operands = left.iter().zip(right.iter());
                 for (sum, (&left, &right)) in products[start..].iter_mut().zip(operands) {
                     *sum += left * right;

@@ -2,7 +2,9 @@
 
 use curlew_crypto::vector::dot;
 use curlew_crypto::{Element, Extension};
-use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, TransactionKind};
+use curlew_rules::{
+    MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, SizeClass, TransactionKind,
+};
 
 use super::common::{
     CURRENCY, HOLDERS, Network, POSITION, create_group_key, decide_in_every_quorum,
@@ -125,6 +127,19 @@ fn claim_within_limit(
     *last_bit = has_equal_high_limbs;
     distance_bits.fill(Element::ZERO);
     distance_bits[0] = signed_distance - Element::ONE;
+}
+
+/// The prover pads the rows to `row_count`, so only this shows a wrong count.
+#[test]
+fn row_count_and_limit_row_of_every_layout_are_those_of_its_rows() {
+    for member_count in [4, 40, 256] {
+        let mut network = Network::new(member_count, 100);
+        for size_class in SizeClass::ALL {
+            let payment = network.draw_payment(size_class.key_count());
+            let violated_count = count_violated_rows(&mut network, &payment, |_, _| ());
+            assert_eq!(violated_count, 0, "{size_class:?} with {member_count} members");
+        }
+    }
 }
 
 #[test]
