@@ -35,6 +35,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Shortening the path after vote receipts](shorter-path.md)
 - [The tail at 20,000 payments a second](latency-tail.md)
 - [What a message costs](link-cost.md)
+- [Costs that all roles share](shared-costs.md)
 - [The ledger nodes' work for each block](ledger-cost.md)
 - [The cost of an idle network](idle-cost.md)
 - [Pacing the stores' background work](merge-pacing.md)

@@ -1,6 +1,7 @@
 //! The commands `run` and `accept-disk` of `curlew auditor`, `curlew ledger` and `curlew gateway`.
 
 mod allocator;
+mod scheduling;
 
 use std::path::PathBuf;
 
@@ -33,6 +34,7 @@ pub fn run_node(role: Role, command: NodeCommand) -> anyhow::Result<()> {
     match command {
         NodeCommand::Run { config } => {
             allocator::configure_allocator();
+            scheduling::configure_scheduling();
             curlew_operator::process::run_node(role, &config)
         }
         NodeCommand::AcceptDisk { config } => accept_disk(role, &NodeConfig::load(role, &config)?),
