@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Usage: reshare.sh EXECUTABLE PAYMENT_COUNT MOVE...   where MOVE is KIND:ROUND_TRIP_MS:RATE, such as refresh:30:0.
+# Usage: reshare.sh EXECUTABLE PAYMENT_COUNT MOVE...   where MOVE is KIND:ROUND_TRIP_MS:RATE[:MOVE_RATE], such as refresh:30:0.
 # KIND is `refresh`, `replace` (one auditor) or `none` (only the payments), and RATE is the payments a second beside it.
+# MOVE_RATE goes to `schedule set --move-rate`. Beside payments, rows_per_s covers only their time.
 # Needs jq and curl. Fills the default cluster with payments of 12 keys, and prints one line for each move.
 # CLUSTER_OPTIONS goes to `cluster up`. FILL_RATE is 20000 by default, and LOAD_SECONDS 10.
 # With CACHE_DIRECTORY, the filled cluster is kept there, and later runs start from a copy of it.
@@ -34,20 +35,25 @@ else
     fi
 fi
 for move in "$@"; do
-    IFS=: read -r kind round_trip rate <<<"$move"
+    IFS=: read -r kind round_trip rate move_rate <<<"$move"
     wait_for_checkpoint
     run_curlew cluster up --round-trip-ms "$round_trip" >/dev/null
+    [ -z "$move_rate" ] || run_curlew schedule set --move-rate "$move_rate" >/dev/null
     echo '{}' > "$directory/load.json"
     [ "$rate" = 0 ] || run_curlew bench --rate "$rate" --duration 3 >/dev/null || true
     before=$(read_counters)
-    [ "$rate" = 0 ] || run_curlew bench --rate "$rate" --duration "${LOAD_SECONDS:-10}" > "$directory/load.json" &
+    if [ "$rate" != 0 ]; then
+        run_curlew bench --rate "$rate" --duration "${LOAD_SECONDS:-10}" > "$directory/load.json" &
+        { sleep "${LOAD_SECONDS:-10}"; run_curlew status > "$directory/status.json"; } &
+    fi
     case $kind in
         refresh) run_curlew refresh --wait --timeout 600 ;;
         replace) run_curlew auditor replace "$(query_nodes 'select(.role == "auditor") | .name' | sed -n 1p)" --wait --timeout 600 ;;
     esac >/dev/null
     wait
-    campaign=$(run_curlew status | jq --arg kind "$kind" \
-        '[.campaigns[] | select(.purpose == {refresh: "refresh", replace: "drain"}[$kind])] | max_by(.id)')
+    [ "$rate" != 0 ] || run_curlew status > "$directory/status.json"
+    campaign=$(jq --arg kind "$kind" \
+        '[.campaigns[] | select(.purpose == {refresh: "refresh", replace: "drain"}[$kind])] | max_by(.id)' "$directory/status.json")
     jq --raw-output --slurp --arg move "$move" --argjson campaign "$campaign" --slurpfile load "$directory/load.json" '
         . as $counters | [range(3) | $counters[. + 3] - $counters[.]] as [$ticks, $bytes, $stolen]
         | ($campaign.moved_transactions // 0) as $rows

@@ -177,7 +177,14 @@ impl Genesis {
             self.parameters;
         Setting::apply_all(
             &[],
-            (schedule, day_windows, block_retention_ms, Default::default(), void_window_ms),
+            (
+                schedule,
+                day_windows,
+                block_retention_ms,
+                Default::default(),
+                void_window_ms,
+                Default::default(),
+            ),
         )
         .map_err(GenesisError::Schedule)?;
         for (list, actual, minimum, maximum) in [

@@ -235,6 +235,8 @@ define_protocol_config! {
     has_early_repair_passes: bool = false, V4 => true;
     /// The most jobs of one campaign, if they do not slow each other down.
     max_reshare_job_count: u64 = 4, V4 => 16;
+    /// Whether the move rate limits campaigns while payments arrive.
+    paces_resharing: bool = false, V4 => true;
 
     // Re-audits.
 

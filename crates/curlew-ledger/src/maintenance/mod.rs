@@ -301,6 +301,7 @@ impl Maintenance {
             block_retention: self.block_retention(),
             reaudit_window: self.services.reaudit_window,
             void_window: self.void_window(),
+            move_rate: self.services.resharing.pacer.move_rate,
             campaigns: resharing.list_campaigns(),
             deferred_repairs: resharing.list_deferred_repairs(),
             leavers: self.services.membership.list_leavers(main_path.network, resharing),

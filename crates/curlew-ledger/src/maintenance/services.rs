@@ -19,6 +19,7 @@ impl Services {
             self.block_retention,
             self.reaudit_window,
             self.void_window,
+            self.resharing.pacer.move_rate,
         )
     }
 
@@ -101,6 +102,7 @@ impl Services {
                     self.block_retention,
                     self.reaudit_window,
                     self.void_window,
+                    self.resharing.pacer.move_rate,
                 ) = Setting::apply_all(&settings, self.get_settings(context))?;
                 Ok(None)
             }

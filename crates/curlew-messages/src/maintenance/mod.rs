@@ -44,7 +44,7 @@ use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::retirement::{RemainingRows, RetirementWait, VaultQuery, VaultReport};
 pub use self::round::count_firms_by_position;
 pub use self::schedule::{
-    BlockRetention, DayWindows, ReauditWindow, Schedule, Setting, Settings, VoidWindow,
+    BlockRetention, DayWindows, MoveRate, ReauditWindow, Schedule, Setting, Settings, VoidWindow,
 };
 pub use self::share_digest::ShareDigest;
 pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
@@ -196,6 +196,8 @@ pub struct Status {
     pub reaudit_window: ReauditWindow,
     /// The void window in force.
     pub void_window: VoidWindow,
+    /// The move rate in force.
+    pub move_rate: MoveRate,
     /// The running campaigns, then the latest finished ones.
     pub campaigns: Vec<CampaignStatus>,
     /// The recorded losses and corruption whose campaigns have not started.

@@ -148,8 +148,34 @@ impl VoidWindow {
     }
 }
 
+/// The shares a second that resharing may give each auditor while payments arrive; `None` sets no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveRate(pub Option<u32>);
+
+impl Default for MoveRate {
+    /// It replaces one of 60 auditors with a month of history in 30 minutes.
+    fn default() -> Self {
+        Self(Some(12_000))
+    }
+}
+
+impl MoveRate {
+    /// The jobs of a lower rate would be so rare that their campaign counts as starved.
+    const MIN: u32 = 100;
+
+    fn validate(self) -> Result<(), String> {
+        match self.0 {
+            Some(actual @ ..Self::MIN) => {
+                Err(format!("move_rate is {actual}, expected at least {}", Self::MIN))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 /// All that [`Setting`]s change.
-pub type Settings = (Schedule, Option<DayWindows>, BlockRetention, ReauditWindow, VoidWindow);
+pub type Settings =
+    (Schedule, Option<DayWindows>, BlockRetention, ReauditWindow, VoidWindow, MoveRate);
 
 /// A new value for one field of the [`Settings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +202,10 @@ pub enum Setting {
     ),
     /// The [`VoidWindow`].
     VoidWindow(#[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] u64),
+    /// The [`MoveRate`].
+    MoveRate(
+        #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] Option<u32>,
+    ),
 }
 
 impl Setting {
@@ -185,7 +215,14 @@ impl Setting {
     /// Returns the current values with `settings` applied, if the result is valid.
     pub fn apply_all(
         settings: &[Self],
-        (mut schedule, mut windows, mut block_retention, mut reaudit_window, mut void_window): Settings,
+        (
+            mut schedule,
+            mut windows,
+            mut block_retention,
+            mut reaudit_window,
+            mut void_window,
+            mut move_rate,
+        ): Settings,
     ) -> Result<Settings, String> {
         for &setting in settings {
             match setting {
@@ -201,6 +238,7 @@ impl Setting {
                 Self::BlockRetention(value) => block_retention.0 = value,
                 Self::ReauditWindow(value) => reaudit_window.0 = value,
                 Self::VoidWindow(value) => void_window.0 = value,
+                Self::MoveRate(value) => move_rate.0 = value,
             }
         }
         schedule
@@ -209,7 +247,8 @@ impl Setting {
             .and(check_duration("block_retention_ms", block_retention.0))
             .and(check_duration("reaudit_window_ms", reaudit_window.0))
             .and(void_window.validate())
-            .map(|()| (schedule, windows, block_retention, reaudit_window, void_window))
+            .and(move_rate.validate())
+            .map(|()| (schedule, windows, block_retention, reaudit_window, void_window, move_rate))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_messages::genesis::Parameters;
-use curlew_messages::maintenance::{DayWindows, Motion, Setting, Status};
+use curlew_messages::maintenance::{DayWindows, Motion, MoveRate, Setting, Status};
 
 use super::arguments::OperatorArguments;
 use crate::operators::{ConcurrentChange, Operators};
@@ -30,6 +30,9 @@ pub struct ScheduleArguments {
     /// The age up to which `curlew reaudit` without a range covers payments, such as 90d, or unlimited
     #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
     reaudit_window: Option<OptionalDuration<u64>>,
+    /// The shares a second that resharing may give each auditor while payments arrive, such as 12000, or unlimited
+    #[arg(long, value_name = "COUNT", value_parser = parse_move_rate)]
+    move_rate: Option<MoveRate>,
     #[command(flatten)]
     operators: OperatorArguments,
 }
@@ -81,6 +84,10 @@ fn parse_optional_duration(text: &str) -> Result<OptionalDuration<u64>, humantim
     Ok(OptionalDuration(is_finite.then(|| parse_duration_ms(text)).transpose()?))
 }
 
+fn parse_move_rate(text: &str) -> Result<MoveRate, std::num::ParseIntError> {
+    (text != "unlimited").then(|| text.parse()).transpose().map(MoveRate)
+}
+
 fn parse_minutes(text: &str) -> anyhow::Result<OptionalDuration<u32>> {
     parse_units(text, MINUTE_MS, "minutes")
 }
@@ -108,6 +115,7 @@ pub fn describe_schedule(status: &Status) -> serde_json::Value {
         Setting::BlockRetention(status.block_retention.0),
         Setting::ReauditWindow(status.reaudit_window.0),
         Setting::VoidWindow(status.void_window.0),
+        Setting::MoveRate(status.move_rate.0),
         Setting::StatementWindow(windows.statement_window_ms),
         Setting::PastDays(windows.past_day_count),
         Setting::FutureDays(windows.future_day_count),
@@ -121,6 +129,7 @@ pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> a
         ScheduleCommand::Set(it) => {
             let mut settings = it.schedule.list_settings();
             settings.extend(it.reaudit_window.map(|window| Setting::ReauditWindow(window.0)));
+            settings.extend(it.move_rate.map(|rate| Setting::MoveRate(rate.0)));
             (settings, it.operators)
         }
     };
@@ -155,8 +164,9 @@ impl ScheduleOptions {
             parameters.block_retention_ms,
             Default::default(),
             parameters.void_window_ms,
+            Default::default(),
         );
-        let (schedule, day_windows, block_retention_ms, _, void_window_ms) =
+        let (schedule, day_windows, block_retention_ms, _, void_window_ms, _) =
             Setting::apply_all(&self.list_settings(), current).map_err(anyhow::Error::msg)?;
         Ok(Parameters { schedule, day_windows, block_retention_ms, void_window_ms, ..parameters })
     }

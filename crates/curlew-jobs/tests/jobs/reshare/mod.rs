@@ -13,6 +13,7 @@ mod ledger_nodes;
 mod lifecycle;
 mod masks;
 mod outages;
+mod pacing;
 mod placement;
 mod progress;
 mod retries;

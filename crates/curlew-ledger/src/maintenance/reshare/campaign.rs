@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::compat::drains::DrainRepetition;
 use super::task::{ReshareDetails, ReshareTask, Strategy};
-use super::window::Window;
+use super::window::{Window, count_rows};
 use crate::maintenance::Context;
 
 /// The most positions in one job. A claim of all of them still fits in an entry.
@@ -95,7 +95,7 @@ pub(super) struct Campaign {
     was_last_task_stalled: bool,
     pub(super) window: Window,
     /// Whether a range had more rows than a job moves. Only then does the window limit the jobs.
-    has_full_jobs: bool,
+    pub(super) has_full_jobs: bool,
     pub(super) running_job_count: usize,
     pub(super) last_start_height: u64,
     /// The confirmed time at that height.
@@ -282,14 +282,16 @@ impl Campaign {
         (self.status.purpose != Purpose::Request, holder_count.unwrap_or(u8::MAX))
     }
 
-    /// Removes and returns a due task for which `lock` returns a value.
+    /// Removes and returns a due task for which `lock` returns a value. A new one is sized for at most
+    /// `max_share_count` shares of each auditor.
     pub(super) fn take_task<T>(
         &mut self,
         context: &mut Context<'_>,
         flow_start: u64,
+        max_share_count: u64,
         mut lock: impl FnMut(&mut Context<'_>, &ReshareTask) -> Option<T>,
     ) -> Option<(ReshareTask, T)> {
-        while self.split_next_task(context, flow_start) {}
+        while self.split_next_task(context, flow_start, max_share_count) {}
         let is_settled = |context: &Context<'_>, task: &ReshareTask| {
             let overlaps =
                 |other: &Range<u64>| other.start < task.range.end && task.range.start < other.end;
@@ -318,15 +320,18 @@ impl Campaign {
 
     /// Splits the first untried task at the size of a job. Returns whether it lies in a stuck batch and
     /// has moved to `retries`, in which case the next untried task is not split yet.
-    fn split_next_task(&mut self, context: &Context<'_>, flow_start: u64) -> bool {
+    fn split_next_task(
+        &mut self,
+        context: &Context<'_>,
+        flow_start: u64,
+        max_share_count: u64,
+    ) -> bool {
         let Some(task) = self.untried.front_mut() else { return false };
         let Range { start, end } = task.range;
         let has_flows = start >= flow_start;
-        let mut split = end.min(
-            start
-                + (self.window.get_row_count(context.network, has_flows) * self.spacing / 1000)
-                    .min(MAX_PIECE_LENGTH),
-        );
+        let share_count = self.window.get_share_count().min(max_share_count);
+        let row_count = count_rows(context.network, share_count, has_flows);
+        let mut split = end.min(start + (row_count * self.spacing / 1000).min(MAX_PIECE_LENGTH));
         self.has_full_jobs |= split < end;
         if !has_flows {
             split = split.min(flow_start);

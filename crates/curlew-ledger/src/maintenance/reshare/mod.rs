@@ -12,6 +12,7 @@ mod compat;
 mod deferral;
 mod disputes;
 mod evidence;
+mod pacer;
 mod planning;
 mod ranges;
 mod scheduling;
@@ -38,6 +39,7 @@ pub(crate) use self::campaign::Scope;
 use self::compat::drains::StrandedRows;
 use self::deferral::{DeferredRepair, StrandedCorruption};
 use self::disputes::Disputes;
+use self::pacer::Pacer;
 use self::ranges::{MissingSeats, restrict_ranges};
 use self::suspects::Suspects;
 use super::Context;
@@ -96,6 +98,8 @@ pub(crate) struct Resharing {
     /// The auditors whose loss was one of so many that its repair can have missed a row.
     #[serde(with = "curlew_messages::codec::since_v4")]
     unconfirmed_repairs: BTreeSet<AuditorId>,
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(super) pacer: Pacer,
 }
 
 impl Default for Resharing {
@@ -120,6 +124,7 @@ impl Default for Resharing {
             stranded_rows: StrandedRows::default(),
             stranded_corruption: StrandedCorruption::default(),
             unconfirmed_repairs: BTreeSet::new(),
+            pacer: Pacer::default(),
         }
     }
 }
@@ -275,6 +280,7 @@ impl Resharing {
     pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>) {
         let now_ms = context.now.time_ms;
         self.suspects.remove_expired(now_ms);
+        self.pacer.record_block(context);
         let mut environment = Environment {
             corrupt: self.list_corrupt(),
             has_unacknowledged_seats: self.has_unacknowledged_seats(),
@@ -396,11 +402,16 @@ impl Resharing {
             if self.attempts.job_count() < max_job_count
                 && campaign.has_room_for_job()
                 && (campaign.is_urgent() || !context.is_congested())
-                && let Some((task, job)) =
-                    campaign.take_task(context, self.flow_start, |context, task| {
-                        context.start_job(Access::Write, vec![task.range.clone()])
-                    })
+                && let Some(max_share_count) =
+                    self.pacer.get_max_share_count(context.now.time_ms, campaign)
+                && let Some((task, job)) = campaign.take_task(
+                    context,
+                    self.flow_start,
+                    max_share_count,
+                    |context, task| context.start_job(Access::Write, vec![task.range.clone()]),
+                )
             {
+                self.pacer.record_job(context.now.time_ms, campaign, max_share_count);
                 campaign.running_job_count += 1;
                 (campaign.last_start_height, campaign.last_start_ms) = (height, now_ms);
                 let campaign = &self.campaigns[&id];

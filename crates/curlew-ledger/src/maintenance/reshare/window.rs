@@ -54,22 +54,12 @@ impl Window {
 
     /// Returns the number of rows that one job should move.
     pub(super) fn get_row_count(&self, network: &Network, has_flows: bool) -> u64 {
-        // A flow has one element for each member, and the smallest record has 5 elements.
-        let member_count = network.member_count() as u64;
-        let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
-        let row_count = FULL_JOB_ROW_COUNT * self.get_job_unit_count() / UNITS_PER_JOB;
-        let count_auditors = |firm| {
-            network.auditors().filter(|&id| network.get_firm(id) == Some(firm)).count() as u64
-        };
-        let firm_sizes = network.firms().map(count_auditors).filter(|&count| count > 0);
-        let max_row_count = match firm_sizes.min() {
-            Some(auditor_count) if network.protocol().schedules_campaigns_fairly => {
-                auditor_count * MAX_RECEIVED_ROW_COUNT
-            }
-            _ => u64::MAX,
-        };
-        (row_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor)
-            .min(max_row_count)
+        count_rows(network, self.get_share_count(), has_flows)
+    }
+
+    /// Returns the number of records that one auditor should receive in a job.
+    pub(super) fn get_share_count(&self) -> u64 {
+        FULL_JOB_ROW_COUNT * self.get_job_unit_count() / UNITS_PER_JOB
     }
 
     /// Records a job whose rounds took two thirds of the auditors `majority_ms` in all. Unlike the
@@ -102,6 +92,24 @@ impl Window {
     fn get_job_unit_count(&self) -> u64 {
         (self.unit_count / MIN_JOB_COUNT).min(UNITS_PER_JOB)
     }
+}
+
+/// Returns the number of rows that give each auditor the bytes of `share_count` records.
+pub(super) fn count_rows(network: &Network, share_count: u64, has_flows: bool) -> u64 {
+    // A flow has one element for each member, and the smallest record has 5 elements.
+    let member_count = network.member_count() as u64;
+    let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
+    let count_auditors =
+        |firm| network.auditors().filter(|&id| network.get_firm(id) == Some(firm)).count() as u64;
+    let firm_sizes = network.firms().map(count_auditors).filter(|&count| count > 0);
+    let max_row_count = match firm_sizes.min() {
+        Some(auditor_count) if network.protocol().schedules_campaigns_fairly => {
+            auditor_count * MAX_RECEIVED_ROW_COUNT
+        }
+        _ => u64::MAX,
+    };
+    (share_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor)
+        .min(max_row_count)
 }
 
 #[cfg(test)]

@@ -238,6 +238,7 @@ impl Setting {
             Self::ReauditWindow(None) => ("reaudit_window", "unlimited".into()),
             Self::ReauditWindow(it) => ("reaudit_window", format_duration(it)),
             Self::VoidWindow(it) => ("void_window", format_duration(Some(it))),
+            Self::MoveRate(it) => ("move_rate", it.map_or("unlimited".into(), |it| it.to_string())),
             Self::PastDays(count) => ("date_window_back", format_days(count)),
             Self::FutureDays(count) => ("date_window_ahead", format_days(count)),
         }
