@@ -8,7 +8,7 @@ mod batch;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_crypto::Digest;
 use curlew_messages::block::{Batch, PolicyId};
@@ -296,7 +296,10 @@ impl Index {
 
     /// Returns whether `id_tag` is new and needs no [`Self::prefetch_payments`]. It performs no I/O.
     pub fn prefetch_new_payment(&self, id_tag: Tag) -> bool {
-        self.0.prefetch_absence(Table::Payments, &id_tag.0)
+        let Self(store, _, skips_no_log) = self;
+        store.prefetch_absence(Table::Payments, &id_tag.0)
+            && (skips_no_log.load(Ordering::Relaxed)
+                || store.prefetch_absence(Table::SkippedPayments, &id_tag.0))
     }
 
     /// Returns the sessions of `member` from `first_number` on.
