@@ -179,6 +179,11 @@ impl Simulation {
         gateway.as_replica().is_some_and(|(member, _)| self.config.list_replicas(member).len() > 1)
     }
 
+    /// Returns the durable mark of the advice at `position` in the log of `gateway`.
+    pub fn get_advice_mark(&self, gateway: NodeId, position: u64) -> Option<AdviceMark> {
+        self.gateways[&gateway].advice_log.positions.get(&position).map(|(mark, _)| *mark)
+    }
+
     /// Lowers [`Config::replica_count`](crate::Config) for the processes that start from now on.
     pub fn reduce_replica_count(&mut self, replica_count: usize) {
         self.config.replica_count = self.config.replica_count.min(replica_count);

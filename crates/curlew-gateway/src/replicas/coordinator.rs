@@ -50,6 +50,8 @@ struct Round {
     participants: BTreeMap<ReplicaId, Participant>,
     /// The updates from participants that have admitted their payments before the others.
     early_updates: Vec<(Tag, Progress)>,
+    /// The result of an accepted advice, while the participants confirm their marks.
+    acceptance: Option<Presentation>,
 }
 
 #[derive(Default)]
@@ -150,7 +152,7 @@ impl ReplicaContext<'_> {
             };
             self.send_call(replica, round_id, &open, call);
         }
-        let round = Round { open, participants, early_updates: Vec::new() };
+        let round = Round { open, participants, early_updates: Vec::new(), acceptance: None };
         self.advance_round(round_id, round);
     }
 
@@ -259,7 +261,11 @@ impl ReplicaContext<'_> {
     }
 
     fn deny_round(&mut self, round_id: u64, round: Round, denial: Denial) {
-        let Round { mut open, participants, .. } = round;
+        let Round { mut open, participants, acceptance, .. } = round;
+        // The advice is accepted, and a client without an idempotency key gets no second receipt.
+        if let Some(presentation) = acceptance {
+            return self.finish_request(open, Ok(Response::Advice(presentation)));
+        }
         open.is_partly_queued |= participants.len() > 1;
         for replica in participants.into_keys() {
             self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
@@ -293,6 +299,9 @@ impl ReplicaContext<'_> {
     }
 
     fn finish_round(&mut self, round_id: u64, mut round: Round) {
+        if let Some(presentation) = round.acceptance {
+            return self.finish_request(round.open, Ok(Response::Advice(presentation)));
+        }
         let replies = round.participants.values().filter_map(|it| it.reply.as_ref());
         let advice_results = replies.clone().filter_map(|reply| match reply {
             &Reply::Advice(result) => Some(result),
@@ -340,7 +349,7 @@ impl ReplicaContext<'_> {
                     .map(Response::FoundAdvice)
                     .ok_or(Rejection::NotReady(NO_MAJORITY_REASON))
             }
-            Request::AcceptAdvice { key_tag, .. } => {
+            Request::AcceptAdvice { position, key_tag, .. } => {
                 let grants = Vec::from_iter(advice_results.map(|it| match it.presentation {
                     presentation if key_tag.is_some() => presentation,
                     // The mark is from an aborted round of this request.
@@ -352,19 +361,29 @@ impl ReplicaContext<'_> {
                 if presentation.is_none() && grants.contains(&Presentation::Unavailable) {
                     return self.deny_round(round_id, round, Denial::Deferred);
                 }
+                if let Some(Presentation::First | Presentation::Retried) = presentation {
+                    round.acceptance = presentation;
+                    return self.confirm_marks(round_id, round, position);
+                }
                 for replica in round.participants.into_keys() {
-                    let message = match presentation {
-                        Some(Presentation::First | Presentation::Retried) => {
-                            ReplicaMessage::Confirm { round: round_id }
-                        }
-                        _ => ReplicaMessage::Abort { round: round_id },
-                    };
-                    self.send_to_replica(replica, message);
+                    self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
                 }
                 presentation.map(Response::Advice).ok_or(Rejection::NotReady(NO_MAJORITY_REASON))
             }
         };
         self.finish_request(round.open, result);
+    }
+
+    /// Delays the receipt until the marks of `position` are durably confirmed. After a restart, only those
+    /// answer a retry before a quorum has verified the log.
+    fn confirm_marks(&mut self, round_id: u64, mut round: Round, position: u64) {
+        for (&replica, participant) in &mut round.participants {
+            participant.reply = None;
+            self.send_to_replica(replica, ReplicaMessage::Confirm { round: round_id });
+            // A log replies to a read after the earlier writes are durable.
+            self.send_call(replica, round_id, &round.open, Call::FindAdvice(position));
+        }
+        self.advance_round(round_id, round);
     }
 
     fn finish_admission(&mut self, Round { open, participants, early_updates, .. }: Round) {

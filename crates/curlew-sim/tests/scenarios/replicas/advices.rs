@@ -1,5 +1,6 @@
 //! The acceptance of an advice by a majority of the processes.
 
+use curlew_gateway::AdviceMark;
 use curlew_gateway::Presentation::{self, First, Repeated, Retried, Unknown};
 use curlew_messages::entry::Tag;
 
@@ -31,6 +32,32 @@ fn advice_is_accepted_once_whichever_process_is_cut_off() {
         simulation.end_fault(fault);
         simulation.run_for(2000);
     }
+}
+
+/// An unconfirmed mark answers no retry after a restart, until a quorum has verified its log.
+#[test]
+fn marks_are_confirmed_before_the_receipt() {
+    let mut simulation = start_replicas();
+    for (position, gateway) in (1..).zip(REPLICAS) {
+        assert_eq!(present_advice(&mut simulation, gateway, position), Some(First));
+        let marks = REPLICAS.map(|it| simulation.get_advice_mark(it, position));
+        assert!(marks.iter().all(|it| matches!(it, Some(AdviceMark::Confirmed(_)))), "{gateway:?}");
+    }
+}
+
+#[test]
+fn failure_during_the_confirmation_does_not_cost_the_receipt() {
+    let mut simulation = start_replicas();
+    let request = Request::AcceptAdvice { position: 7, key_tag: None, transaction: None };
+    let handle = simulation.send_request(GATEWAY, request);
+    let is_confirmed = |it: &Simulation| {
+        REPLICAS
+            .iter()
+            .any(|&node| matches!(it.get_advice_mark(node, 7), Some(AdviceMark::Confirmed(_))))
+    };
+    assert!(simulation.run_until(1000, is_confirmed));
+    REPLICAS[1..].iter().for_each(|&it| _ = kill_replica(&mut simulation, it));
+    assert_eq!(get_presentation(simulation.wait_for_response(handle)), Some(First));
 }
 
 #[test]
