@@ -31,7 +31,7 @@ after 4 s without a proof of recency. The tests that compare receipts now retry 
 | guess | experiment | result |
 | --- | --- | --- |
 | The collector starves the periodic read barrier. | The gateway is paused for up to 1 s, two thirds of the time. | None of 153 receipts was incomplete; the slowest took 2.1 s. |
-| Replicas lose a confirmation, so a retry without auditors gets 503. | The first process is paused for 1.6 s after the others' marks. | All 7 retries succeeded. The code still allows it: a receipt precedes the confirmations. |
+| Replicas lose a confirmation, so a retry without auditors gets 503. | The first process is paused for 1.6 s after the others' marks. | All 7 retries succeeded. The code allowed it, and [no longer does](bugs/0.4.0/testers-leads.md). |
 
 **Accepted once.** 65 rounds with 1 or 3 processes presented 4 advices under 2 keys at once, killed the processes, and presented them again. The collector was
 paused, killed or left alone. In 42 rounds, both logs of all or most processes were reverted. No advice was accepted twice, and the other 23 rounds reported no loss.
@@ -67,10 +67,10 @@ A model that wrote none of them followed [the upgrade procedure](../docs/deploym
 | A voided payment's advice got a `final` receipt once it was relabelled as version 1, at a gateway that had started on an empty disk after the payment's blocks were pruned. | Fixed: the copy of commitments has the verdicts of final payments only. |
 | `curlew void` called a pacs.008 voided that 0.3.0 had accepted under another id, and that was in the totals. | Fixed for a payments file. A bare id of a UETR, as in the API, still names only itself. |
 | A ledger node that was down during the activation exited with a decoding error. | It says `upgrade required`. |
-| `protocol require` overlooks a stopped replica. | Documented. |
+| `protocol require` overlooks a stopped replica. | [Fixed](bugs/0.4.0/testers-leads.md). |
 | `verify --require-final` accepts a voided payment. | Fixed. It also refuses a `voidable` certificate and a re-audit's, since either can be of a voided payment. |
 
-A restarted auditor was sometimes unready for 11 to 24 s, probably for the penalty of its missing acknowledgements. Voids during a rolling upgrade, and lying nodes, were not tried.
+A restarted auditor was sometimes unready for 11 to 24 s, for [the penalty of its missing acknowledgements](bugs/0.4.0/testers-leads.md). Voids during a rolling upgrade, and lying nodes, were not tried.
 
 ## The path of a payment
 
@@ -94,7 +94,7 @@ The checker detected each of 22 corruptions of a clean history; its checks of vo
 
 | find | result |
 | --- | --- |
-| A new auditor on a slower disk stayed suspended, and so unready, for 90 s without load. The upgrade waits for `/ready`, whose reason names no cause. | The upgrade steps now name this case. With equal disks, every successor became ready. This run timed out, and is not among the 15. |
+| A new auditor on a slower disk stayed suspended, and so unready, for 90 s without load. The upgrade waits for `/ready`, whose reason names no cause. | [Fixed](bugs/0.4.0/testers-leads.md). With equal disks, every successor became ready. This run timed out, and is not among the 15. |
 | During a takeover, a wait at the surviving process ended with `pending` after 1.8 of 12 s, for a payment that followed a refusal. | Documented. The response is marked incomplete. `resume_payments` probably causes this and the lead about a racing conflict. |
 | In a stall, another member's gateway listed `pending` up to 6.7 s after the sender had served the verdict. | The security model now says that only the sender's gateways never do so. |
 

@@ -76,8 +76,9 @@ impl DiskReporter {
         }
     }
 
+    /// An acceptance is missing from a report that was made under an earlier protocol version, and is in the next.
     pub(crate) fn handle_refusal(&mut self, report: &DiskReport) {
-        self.is_refused |= report.nonce == self.nonce && !self.is_checked();
+        self.is_refused |= report.nonce == self.nonce && !self.is_checked() && !self.is_accepted;
     }
 }
 

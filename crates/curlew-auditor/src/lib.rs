@@ -65,6 +65,9 @@ pub use self::store_writer::{
 
 /// How often retransmissions and the follower's timers are checked.
 const TICK_INTERVAL_MS: u64 = 100;
+/// Heartbeats end a suspension within this many `silence_timeout_ms`. One that lasts longer is for slowness or a
+/// penalty, which can take any time, and which a restart does not end.
+const READMISSION_TIMEOUT_FACTOR: u64 = 5;
 
 /// Counts since the start of the process.
 #[derive(Clone, Debug, Default)]
@@ -93,6 +96,8 @@ pub struct Auditor {
     /// The last block processed.
     height: u64,
     is_suspended: bool,
+    /// Since when only a suspension can have kept the auditor from taking shares.
+    healthy_since_ms: Option<u64>,
     /// By first position.
     batches: BTreeMap<u64, Box<TrackedBatch>>,
     /// Deals that arrived before their block, with its height.
@@ -136,6 +141,7 @@ impl Auditor {
             holder_policy: HolderPolicyCache::default(),
             height: 0,
             is_suspended: false,
+            healthy_since_ms: None,
             early_deals: BTreeMap::new(),
             deal_arrivals: Arrivals::default(),
             acceptance_arrivals: Arrivals::default(),
@@ -159,6 +165,17 @@ impl Auditor {
 
     /// Returns why the auditor cannot take new shares, if it cannot.
     pub fn check_readiness(&self, now_ms: u64) -> Result<(), &'static str> {
+        self.check_health(now_ms)?;
+        let timeout_ms =
+            READMISSION_TIMEOUT_FACTOR * self.network.genesis().parameters.silence_timeout_ms;
+        let is_returning = self.healthy_since_ms.is_none_or(|it| now_ms < it + timeout_ms);
+        match self.is_suspended && is_returning {
+            true => Err("the ledger has suspended the auditor from new draws"),
+            false => Ok(()),
+        }
+    }
+
+    fn check_health(&self, now_ms: u64) -> Result<(), &'static str> {
         self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             Err("the auditor is not synchronized with the ledger")
@@ -166,8 +183,6 @@ impl Auditor {
             Err("the ledger has yet to check the disk")
         } else if self.is_disk_stalled(now_ms) {
             Err("a write to data_directory is overdue")
-        } else if self.is_suspended {
-            Err("the ledger has suspended the auditor from new draws")
         } else {
             Ok(())
         }
@@ -319,6 +334,8 @@ impl Auditor {
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.start_retries(now);
             self.relay_stored_votes(now_ms);
+            let since_ms = self.healthy_since_ms.unwrap_or(now_ms);
+            self.healthy_since_ms = self.check_health(now_ms).is_ok().then_some(since_ms);
         }
         self.commit_timer.handle_timeout(now_ms);
         self.send_heartbeats(now_ms);

@@ -15,16 +15,13 @@ use std::sync::Arc;
 use curlew_crypto::{Keystore, PublicKey, Secret};
 use curlew_indexer::index::{Index, Table};
 use curlew_indexer::{GroupRow, SessionId};
-use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::roster::RosterChange;
+use curlew_messages::shards::parse_session_nonce;
 use curlew_messages::{Network, codec};
 use curlew_rules::MemberId;
 
 use crate::error::GatewayError;
-
-/// Starts every nonce, which tells the sessions of this release from those of 0.1.0.
-pub const NONCE_PREFIX: &[u8; 4] = b"log2";
 
 /// Returns the keys that `member` has had after its first, oldest first.
 fn list_later_keys(network: &Network, member: MemberId) -> impl Iterator<Item = PublicKey> {
@@ -40,28 +37,6 @@ fn list_later_keys(network: &Network, member: MemberId) -> impl Iterator<Item = 
 pub fn count_rotations(network: &Network, member: MemberId, public_key: PublicKey) -> u16 {
     let mut numbered = list_later_keys(network, member).zip(1..=u16::MAX);
     numbered.find(|&(key, _)| key == public_key).map_or(0, |(_, count)| count)
-}
-
-/// Returns the nonce of a session under the key after `rotation_count` rotations, in one of
-/// `replica_count` processes. It has the last 72 bits of `random`, and must differ only among the starts
-/// of one member's processes.
-pub fn create_session_nonce(
-    rotation_count: u16,
-    replica_count: usize,
-    Tag(mut random): Tag,
-) -> Tag {
-    let header =
-        [&NONCE_PREFIX[..], &rotation_count.to_be_bytes(), &[replica_count as u8]].concat();
-    random[..header.len()].copy_from_slice(&header);
-    Tag(random)
-}
-
-/// Returns the `rotation_count` and the `replica_count` of [`create_session_nonce`].
-pub fn parse_session_nonce(nonce: Tag) -> (u16, usize) {
-    match nonce.0.strip_prefix(NONCE_PREFIX) {
-        Some(&[high, low, count, ..]) => (u16::from_be_bytes([high, low]), count.into()),
-        _ => (0, 1),
-    }
 }
 
 /// The keys that a gateway holds.

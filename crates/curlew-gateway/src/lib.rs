@@ -42,7 +42,7 @@ use curlew_indexer::skipped_log::Unresolved;
 use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::relay::TunnelEvent;
-use curlew_messages::shards::ReplicaId;
+use curlew_messages::shards::{ReplicaId, create_session_nonce};
 use curlew_messages::void::{VoidRequest, VoidTerms};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
@@ -55,9 +55,7 @@ pub use self::advice_log::{
     SealedTransaction,
 };
 pub use self::error::GatewayError;
-pub use self::keys::{
-    MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce, parse_session_nonce,
-};
+pub use self::keys::{MemberKeys, count_rotations};
 use self::ledger::LedgerView;
 pub use self::ledger::sessions::ReplicaConfig;
 use self::ledger::sessions::Session;

@@ -78,7 +78,7 @@ impl Ledger {
         let DispatchedEntries { events, reported, maintenance, .. } = output;
         let (state, network, protocol) = (&mut self.state, &self.network, self.network.protocol());
         match body {
-            EntryBody::ShardClaim(claim) => events.extend(state.apply_claim(claim)),
+            EntryBody::ShardClaim(claim) => events.extend(state.apply_claim(network, claim)),
             EntryBody::Submission(submission) => {
                 output.submissions.push((entry_index, submission, VoidTerms::default()))
             }

@@ -204,7 +204,7 @@ impl Ledger {
             governance.list_pending(&self.network, *now),
             governance.list_uploads(),
             governance.list_unrecorded_parts(*now),
-            members.iter().map(|member| member.abandoned_count).collect(),
+            members,
         )
     }
 

@@ -6,9 +6,12 @@ pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_messages::Network;
 use curlew_messages::block::Event;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, TransactionRecord};
-use curlew_messages::shards::{SessionTable, Shard, ShardClaim, ShardSet};
+use curlew_messages::shards::{
+    MAX_REPLICA_COUNT, SessionTable, Shard, ShardClaim, ShardSet, parse_session_nonce,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -44,6 +47,9 @@ pub(crate) struct MemberState {
     window: usize,
     /// The draws that the member has discarded.
     pub(crate) abandoned_count: u64,
+    /// The number of gateway processes that the latest claim states.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    pub(crate) replica_count: u8,
 }
 
 impl Default for MemberState {
@@ -54,6 +60,7 @@ impl Default for MemberState {
             early_refusal_counts: BTreeMap::new(),
             window: INITIAL_WINDOW,
             abandoned_count: 0,
+            replica_count: 0,
         }
     }
 }
@@ -124,13 +131,17 @@ impl MemberState {
 
 impl State {
     /// Opens the session of `claim` and returns its event, unless the claim is outdated.
-    pub(crate) fn apply_claim(&mut self, claim: ShardClaim) -> Option<Event> {
+    pub(crate) fn apply_claim(&mut self, network: &Network, claim: ShardClaim) -> Option<Event> {
         let member = claim.opening.member;
-        let sessions = &mut self.members[usize::from(member.0)].sessions;
+        let MemberState { sessions, replica_count, .. } = &mut self.members[usize::from(member.0)];
         if !sessions.admits_claim(&claim) {
             return None;
         }
         sessions.open_session(claim.opening.session, claim.shards, Sequences::default());
+        if network.protocol().counts_replicas {
+            *replica_count =
+                parse_session_nonce(claim.opening.nonce).1.min(MAX_REPLICA_COUNT) as u8;
+        }
         if !claim.failed_replicas.is_empty() {
             for batch in self.batches.values_mut().filter(|batch| batch.member == member) {
                 batch.is_orphaned |= claim.orphans_session(batch.session);

@@ -167,7 +167,7 @@ impl Ledger {
                         &self.network,
                         auditor,
                         batch.member,
-                        has_acknowledged,
+                        has_acknowledged || suspensions.is_excused(auditor, batch.ordered_at),
                         *now,
                     );
                 }

@@ -49,6 +49,10 @@ struct AuditorState {
     is_penalized: bool,
     penalty_ms: u64,
     penalty_end_ms: u64,
+    /// The batches that were ordered before this time may lack its acknowledgements because of an outage.
+    /// It is `u64::MAX` during that outage.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    outage_end_ms: u64,
 }
 
 impl AuditorState {
@@ -59,6 +63,17 @@ impl AuditorState {
 
     fn is_suspended(&self) -> bool {
         self.condition.is_some() || self.is_accused()
+    }
+
+    /// An outage that soon follows another excuses nothing, or a liar could withhold every acknowledgement.
+    fn track_outage(&mut self, now: Instant, reconnection_ms: u64) {
+        let end_ms = self.outage_end_ms;
+        let is_repeated = end_ms > 0 && now.time_ms < end_ms.saturating_add(MIN_PENALTY_MS);
+        match self.condition {
+            Some(_) if !is_repeated => self.outage_end_ms = u64::MAX,
+            None if end_ms == u64::MAX => self.outage_end_ms = now.time_ms + reconnection_ms,
+            _ => {}
+        }
     }
 
     fn penalize(&mut self, now: Instant) {
@@ -128,6 +143,9 @@ impl Suspensions {
             self.apply_roster(network);
         }
         for state in &mut self.states {
+            if network.protocol().excuses_outages {
+                state.track_outage(now, network.genesis().parameters.silence_timeout_ms);
+            }
             state.is_penalized = now.time_ms < state.penalty_end_ms;
             if state.penalty_due_ms.take_if(|due_ms| now.confirmed_ms >= *due_ms).is_some() {
                 state.penalize(now);
@@ -138,6 +156,12 @@ impl Suspensions {
     /// Whether `auditor` is suspended for more than being slow, which affects only new draws.
     pub(crate) fn is_suspended(&self, auditor: AuditorId) -> bool {
         self.states[usize::from(auditor.0)].is_suspended()
+    }
+
+    /// Whether an outage of `auditor` can have cost it the shares of a batch that was `ordered_at`.
+    pub(crate) fn is_excused(&self, auditor: AuditorId, ordered_at: Instant) -> bool {
+        let state = &self.states[usize::from(auditor.0)];
+        state.condition.is_none() && ordered_at.time_ms < state.outage_end_ms
     }
 
     /// Whether `auditor` was found absent after `instant`, and is suspended.

@@ -152,6 +152,8 @@ define_protocol_config! {
 
     /// Slow auditors are suspended only while this many firms stay eligible.
     min_firm_count_without_slow_auditors: usize = 10;
+    /// An auditor gets no penalty for the batches of an outage that close after its return.
+    excuses_outages: bool = false, V4 => true;
     /// A removal keeps 10 firms, and an unforced loss keeps active auditors in 9.
     guards_firm_counts: bool = false, V4 => true;
     /// A motion can name a joiner that is already admitted, and withdraw a pending key rotation.
@@ -169,6 +171,8 @@ define_protocol_config! {
 
     /// A removed member drains before it stops being eligible.
     drains_members: bool = false, V3 => true, V4 => false;
+    /// The ledger keeps the number of each member's gateway processes.
+    counts_replicas: bool = false, V4 => true;
     /// A removed member receives payments up to a last date.
     has_last_dates: bool = false, V4 => true;
 

@@ -24,6 +24,31 @@ pub const MAX_REPLICA_COUNT: usize = 16;
 /// deals it. The number stays below 2^53, which every JSON parser keeps exact.
 const SESSION_COUNTER_BIT_COUNT: u32 = 40;
 
+/// Starts every nonce, which tells the sessions of this release from those of 0.1.0.
+pub const NONCE_PREFIX: &[u8; 4] = b"log2";
+
+/// Returns the nonce of a session under the key after `rotation_count` rotations, in one of
+/// `replica_count` processes. It has the last 72 bits of `random`, and must differ only among the starts
+/// of one member's processes.
+pub fn create_session_nonce(
+    rotation_count: u16,
+    replica_count: usize,
+    Tag(mut random): Tag,
+) -> Tag {
+    let header =
+        [&NONCE_PREFIX[..], &rotation_count.to_be_bytes(), &[replica_count as u8]].concat();
+    random[..header.len()].copy_from_slice(&header);
+    Tag(random)
+}
+
+/// Returns the `rotation_count` and the `replica_count` of [`create_session_nonce`].
+pub fn parse_session_nonce(nonce: Tag) -> (u16, usize) {
+    match nonce.0.strip_prefix(NONCE_PREFIX) {
+        Some(&[high, low, count, ..]) => (u16::from_be_bytes([high, low]), count.into()),
+        _ => (0, 1),
+    }
+}
+
 /// The index of a gateway process among those of its member.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -1,6 +1,6 @@
 //! Which release each node runs, and what keeps an upgrade from advancing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use anyhow::ensure;
 use curlew_crypto::Digest;
 use curlew_ledger_client::LedgerSession;
 use curlew_messages::activation::{ActivationThresholds, list_lagging_firms};
+use curlew_messages::shards::ReplicaId;
 use curlew_messages::upgrade::{ProtocolChange, UpgradeStage, VersionReport};
 use curlew_messages::{FirmId, Network, NodeId, ProtocolVersion};
 use serde::Serialize;
@@ -23,6 +24,8 @@ pub struct Releases {
     latest_versions: BTreeMap<NodeId, u8>,
     /// Whether a quorum has confirmed that `network` is that of the latest block.
     is_recent: bool,
+    /// By member, the number of its gateway processes, if known.
+    replica_counts: Vec<u8>,
 }
 
 /// The output of `curlew protocol status`.
@@ -96,7 +99,13 @@ impl Releases {
             Some((node, *versions.iter().nth_back(network.max_faulty_firm_count())?))
         });
         let own = reports.iter().map(|(&firm, it)| (NodeId::Ledger(firm), it.latest_version));
-        Self { latest_versions: confirmed.chain(own).collect(), network, reports, is_recent }
+        let latest_versions = confirmed.chain(own).collect();
+        Self { latest_versions, network, reports, is_recent, replica_counts: Vec::new() }
+    }
+
+    /// Also lists the stopped gateway processes, given [`Status::replica_counts`](curlew_messages::maintenance::Status).
+    pub fn with_replica_counts(self, replica_counts: Vec<u8>) -> Self {
+        Self { replica_counts, ..self }
     }
 
     /// Fails if `change` would stop nodes that run now. `is_forced` accepts that for gateways.
@@ -111,18 +120,20 @@ impl Releases {
                     "roll back {names} first: without the preparation, a later release signs no block"
                 );
             }
-            ProtocolChange::Require(version) if !is_forced => {
-                let gateways = self.list_nodes().filter(|it| it.as_replica().is_some());
-                let names =
-                    self.join_names(gateways.filter(|&it| self.get_version(it) < Some(version)));
-                ensure!(
-                    names.is_empty(),
-                    "these gateways lack version {version} or are unreachable: {names}. With --force \
-                     they stop until their members upgrade them"
-                );
-            }
+            ProtocolChange::Require(version) if !is_forced => self.check_gateways(version)?,
             _ => {}
         }
+        Ok(())
+    }
+
+    fn check_gateways(&self, version: u8) -> anyhow::Result<()> {
+        let gateways = self.list_nodes().filter(|it| it.as_replica().is_some());
+        let names = self.join_names(gateways.filter(|&it| self.get_version(it) < Some(version)));
+        ensure!(
+            names.is_empty(),
+            "these gateways lack version {version} or are unreachable: {names}. With --force they \
+             stop until their members upgrade them"
+        );
         Ok(())
     }
 
@@ -248,11 +259,16 @@ impl Releases {
         self.latest_versions.get(&node).copied()
     }
 
-    /// The roster's nodes, and the further gateway processes that run.
+    /// The roster's nodes, and the further gateway processes that run or are configured.
     fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
         let nodes = self.network.nodes().filter(|it| !matches!(it, NodeId::Operator(_)));
-        let running = self.latest_versions.keys().copied();
-        nodes.chain(running.filter(|it| matches!(it, NodeId::Replica(..))))
+        let mut replicas = BTreeSet::from_iter(self.latest_versions.keys().copied());
+        for (member, _) in self.network.nodes().filter_map(NodeId::as_replica) {
+            let count = self.replica_counts.get(usize::from(member.0)).copied().unwrap_or(0);
+            replicas
+                .extend(ReplicaId::list(count.into()).map(|it| NodeId::from_replica(member, it)));
+        }
+        nodes.chain(replicas.into_iter().filter(|it| matches!(it, NodeId::Replica(..))))
     }
 
     fn list_ledger_nodes(

@@ -16,3 +16,6 @@ link delay, so a restarted auditor can report one peer as unreachable. A retry t
 excuses only the restarted end. In the last search, 2 plans gave no seat to the restarted auditor and to 1 or 2 others, but omitted only the restarted one as a holder.
 
 If so, the ledger acts as documented, and the check should excuse the peers that a restarted auditor has reported.
+
+**Later evidence.** With [a faster disk check](testers-leads.md), `jobs_finish_with_broken_links_and_lost_disks` listed an intact link of a restarted auditor as broken. That is the
+hypothesis's first step. No omission was reproduced, so the check is unchanged.

@@ -10,6 +10,7 @@ use curlew_indexer::{Import, IndexWriter};
 use curlew_messages::block::CertifiedEvent;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment::{BlobId, CertifiedSegment, SegmentReply, SegmentRequest};
+use curlew_messages::shards::parse_session_nonce;
 use curlew_messages::{FirmId, NodeId, ProtocolVersion};
 use curlew_segments::verify_blobs;
 use tracing::info;
@@ -17,7 +18,7 @@ use tracing::info;
 use super::LedgerView;
 use super::sessions::Session;
 use crate::error::GatewayError;
-use crate::keys::{MemberKeys, parse_session_nonce};
+use crate::keys::MemberKeys;
 
 /// The most blocks of segments that an empty gateway replays.
 const MAX_EMPTY_REPLAY_COUNT: u64 = 256;

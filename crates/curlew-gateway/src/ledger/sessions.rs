@@ -5,12 +5,11 @@ use curlew_messages::block::Header;
 use curlew_messages::codec;
 use curlew_messages::entry::{EntryBody, SessionOpening};
 use curlew_messages::message::Outbox;
-use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
+use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet, parse_session_nonce};
 use tracing::{error, info};
 
 use super::LedgerView;
 use crate::error::GatewayError;
-use crate::keys::parse_session_nonce;
 
 /// How often a claim is sent until the ledger orders it.
 const CLAIM_RETRY_INTERVAL_MS: u64 = 500;

@@ -54,6 +54,7 @@ use self::reaudit::Reaudits;
 use self::reshare::Resharing;
 use self::retention::Retention;
 use self::write_off::WriteOffs;
+use crate::member::MemberState;
 
 /// The maintenance entries of one block.
 #[derive(Default)]
@@ -290,7 +291,7 @@ impl Maintenance {
         pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
         policy_uploads: Vec<Digest>,
         unrecorded_parts: Vec<UnrecordedPart>,
-        abandoned_draw_counts: Vec<u64>,
+        members: &[MemberState],
     ) -> Status {
         let Services { motions, resharing, .. } = &self.services;
         Status {
@@ -318,7 +319,8 @@ impl Maintenance {
             policy_uploads,
             unrecorded_parts,
             motion_descriptions: motions.describe_motions(main_path.network),
-            abandoned_draw_counts,
+            abandoned_draw_counts: members.iter().map(|it| it.abandoned_count).collect(),
+            replica_counts: members.iter().map(|it| it.replica_count).collect(),
         }
     }
 }

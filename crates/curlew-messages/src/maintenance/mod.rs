@@ -232,6 +232,8 @@ pub struct Status {
     pub motion_descriptions: BTreeMap<Digest, String>,
     /// By member, the transactions that were ill-formed, or refused although their holders were available.
     pub abandoned_draw_counts: Vec<u64>,
+    /// By member, the number of gateway processes that its latest claim states, or 0 before the first.
+    pub replica_counts: Vec<u8>,
 }
 
 /// A part of the policy whose recent commands the ledger no longer recognizes, since they precede the

@@ -21,8 +21,8 @@ use std::time::SystemTime;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_disk::{Disk, LabeledDisk};
 use curlew_gateway::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, NONCE_PREFIX, Presentation, ReplicaConfig,
-    SealedTransaction, create_session_nonce, parse_session_nonce,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, ReplicaConfig,
+    SealedTransaction,
 };
 use curlew_indexer::index::SessionRow;
 use curlew_lsm::Store;
@@ -30,7 +30,7 @@ use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
-use curlew_messages::shards::ReplicaId;
+use curlew_messages::shards::{NONCE_PREFIX, ReplicaId, create_session_nonce, parse_session_nonce};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::error;

@@ -47,3 +47,17 @@ fn rollback_is_advised_only_against_2f_plus_1_nodes() {
         assert!(problems.len() == 1 && problems[0].contains(expected), "{counts:?}: {problems:?}");
     }
 }
+
+#[test]
+fn require_is_refused_while_a_replica_is_stopped() {
+    let genesis = Genesis { version: 4, ..serde_json::from_str(GENESIS).unwrap() };
+    let network = Network::new(genesis).unwrap();
+    let gateways = network.nodes().filter(|it| it.as_replica().is_some());
+    let mut peers = Vec::from_iter(gateways.map(|it| (it, 5)));
+    peers.push((NodeId::Replica(peers[0].0.as_replica().unwrap().0, ReplicaId(2)), 5));
+    let report = VersionReport { latest_version: 5, peers, dispute: None };
+    let reports = network.firms().map(|firm| (firm, report.clone())).collect();
+    let releases = Releases::new(network.into(), reports, true).with_replica_counts(vec![3, 1]);
+    let error = releases.check_gateways(5).unwrap_err().to_string();
+    assert!(error.contains("unreachable: m01-g2. "), "{error}");
+}

@@ -138,7 +138,28 @@ fn auditor_with_a_slow_disk_returns_only_when_its_commits_are_timely() {
     assert!(get_suspended(&simulation).contains(&SLOW_AUDITOR));
     run_with_stalls(&mut simulation, 15_000, false);
     assert_eq!(get_suspended(&simulation), [SLOW_AUDITOR]);
+    assert!(simulation.is_auditor_ready(SLOW_AUDITOR));
     assert!(simulation.run_until(4000, |it| !has_exclusion(it)));
+    assert_clean(simulation);
+}
+
+#[test]
+fn restarted_auditor_becomes_ready_although_it_is_suspended_as_slow() {
+    let mut simulation = start_simulation(create_config(2));
+    let run_with_stalls = |simulation: &mut Simulation, duration_ms: u64| {
+        for _ in 0..duration_ms / 50 {
+            simulation
+                .stall_disk(SLOW_AUDITOR, if simulation.now_ms() % 300 < 250 { 55 } else { 0 });
+            load_until(simulation, 50, |_| false);
+        }
+        assert_eq!(get_suspended(simulation), [SLOW_AUDITOR]);
+        simulation.is_auditor_ready(SLOW_AUDITOR)
+    };
+    assert!(run_with_stalls(&mut simulation, 7000));
+    let crash = crash_auditor(&mut simulation, SLOW_AUDITOR);
+    simulation.end_fault(crash);
+    assert!(!run_with_stalls(&mut simulation, 3000));
+    assert!(run_with_stalls(&mut simulation, 4000));
     assert_clean(simulation);
 }
 

@@ -41,6 +41,41 @@ fn silent_auditor_leaves_the_draw_and_returns() {
     assert_clean(simulation);
 }
 
+/// Gateways dial with a backoff, so they can reach a restarted auditor later than the ledger nodes hear it.
+#[test]
+fn restart_under_load_gets_no_penalty_from_version_4_on() {
+    for (genesis_version, is_penalized) in [(3, true), (4, false)] {
+        let config = Config { genesis_version, ..Config::new(0, 10) };
+        let (mut simulation, auditor) = (start_simulation(config), AuditorId(4));
+        let crash = crash_auditor(&mut simulation, auditor);
+        run_workload(&mut simulation, 4);
+        simulation.set_frame_filter(move |sender, recipient, _| {
+            sender.as_replica().is_none() || recipient != NodeId::Auditor(auditor)
+        });
+        simulation.end_fault(crash);
+        run_workload(&mut simulation, 3);
+        simulation.run_for(4000);
+        assert_eq!(get_suspended(&simulation) == [auditor], is_penalized, "{genesis_version}");
+        simulation.set_frame_filter(|_, _, _| true);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn frequent_restarts_do_not_excuse_withheld_acknowledgements() {
+    let auditor = AuditorId(2);
+    let faulty_auditors = [(auditor, AuditorBehaviour::WithheldAcknowledgements)].into();
+    let mut simulation = start_simulation(Config { faulty_auditors, ..Config::new(0, 9) });
+    for _ in 0..4 {
+        let crash = crash_auditor(&mut simulation, auditor);
+        run_workload(&mut simulation, 2);
+        simulation.end_fault(crash);
+        run_workload(&mut simulation, 7);
+    }
+    assert_eq!(get_suspended(&simulation), [auditor]);
+    assert_clean(simulation);
+}
+
 #[test]
 fn liar_is_suspended_although_it_reports() {
     for behaviour in [AuditorBehaviour::WithheldAcknowledgements, AuditorBehaviour::WrongVotes] {

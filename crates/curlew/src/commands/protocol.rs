@@ -62,7 +62,11 @@ pub async fn run_protocol_command(command: ProtocolCommand, format: Format) -> a
         }
     };
     let mut operators = arguments.operators.connect_operators().await?;
-    Releases::fetch(&mut operators.session.ledger).await.check_change(change, is_forced)?;
+    let mut releases = Releases::fetch(&mut operators.session.ledger).await;
+    if let ProtocolChange::Require(_) = change {
+        releases = releases.with_replica_counts(operators.get_status().await?.replica_counts);
+    }
+    releases.check_change(change, is_forced)?;
     operators.approve_motion(Motion::ChangeProtocol(change)).await?;
     if let ProtocolChange::Activate { version, .. } = change {
         wait_for_version(&mut operators, version).await?;

@@ -59,6 +59,7 @@ impl From<Suspensions> for super::Suspensions {
             penalty_end_ms: old.penalty_end_ms,
             is_penalized: false,
             penalty_due_ms: None,
+            outage_end_ms: 0,
         };
         let states = old.0.iter().cloned().map(convert).collect();
         Self { version_1: Some(old), ..Self::from_states(states) }

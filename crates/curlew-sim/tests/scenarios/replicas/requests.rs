@@ -507,3 +507,18 @@ fn last_undecided_position_covers_a_position_that_can_end_a_page() {
     }
     assert!(checked_count > 0);
 }
+
+#[test]
+fn ledger_counts_a_stopped_process_until_it_is_removed() {
+    let mut simulation = start_replicas();
+    kill_replica(&mut simulation, REPLICAS[2]);
+    simulation.run_for(5000);
+    assert_eq!(simulation.get_status().replica_counts[..2], [3, 1]);
+    simulation.reduce_replica_count(2);
+    for node in &REPLICAS[..2] {
+        let restart = kill_replica(&mut simulation, *node);
+        simulation.end_fault(restart);
+        simulation.run_for(5000);
+    }
+    assert_eq!(simulation.get_status().replica_counts[..2], [2, 1]);
+}

@@ -2,6 +2,9 @@
 
 use curlew_api::{Revision, Wait};
 use curlew_gateway::TaggedPayment;
+use curlew_messages::codec;
+use curlew_messages::entry::Entry;
+use curlew_messages::message::Message;
 use curlew_messages::shards::Shard;
 
 use super::*;
@@ -86,4 +89,30 @@ fn former_owner_reports_no_refusal_of_an_accepted_payment() {
     simulation.end_fault(pause);
     let result = submit_once(&mut simulation, owner, &[&record]);
     assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");
+}
+
+/// The owner fails before the ledger has ordered the new attempt, so the next one has only the refusal.
+#[test]
+#[should_panic(expected = "the wait has ended early")]
+fn known_issue_wait_for_a_resubmitted_payment_outlasts_a_takeover() {
+    let mut simulation = start_replicas();
+    let [owner, coordinator, _] = REPLICAS;
+    let record = create_payment(&simulation, owner, "a");
+    drop_deals(&mut simulation);
+    submit_once(&mut simulation, coordinator, &[&record]).unwrap();
+    simulation.run_for(12_000);
+    capture_frames(&mut simulation, false, |message| match message {
+        Message::Entry(entry) => {
+            codec::decode::<Entry>(entry).is_ok_and(|entry| entry.body.is_submission())
+        }
+        _ => false,
+    });
+    let as_of = read_next_position(&simulation, coordinator);
+    let attempt = TaggedPayment { as_of, ..tag_payment(&simulation, &record) };
+    simulation.execute_request(coordinator, Request::SubmitPayments(vec![attempt])).unwrap();
+    assert_eq!(simulation.count_interruptions(coordinator), 0);
+    kill_replica(&mut simulation, owner);
+    deliver_all_frames(&mut simulation);
+    simulation.run_for(10_000);
+    assert_eq!(simulation.count_interruptions(coordinator), 0, "the wait has ended early");
 }
