@@ -72,8 +72,9 @@ The local record remains as an early refusal that saves a repair. It now refuses
 abandoned starts and final counters unnecessary. It is written after the ledger's answer, since a refused copy would otherwise displace the volume in it.
 
 The review on paper asked what a disk changes before its admission, which found a hole: an old vault beside a current intake log applied the events that it had missed,
-and its counter was then valid at the next start. A store without a counter now applies none until the ledger has answered. Other old disks still erase
-the generations that have moved, which no job can use.
+and its counter was then valid at the next start. The first fix held back only those events, and only for a store without a counter. A tester then lost 20 of 60 payments: the refused start had archived
+the intake log's open batches into the old vault. The reverse pair is exposed to the scrub, which removes a chunk whose attachments are missing. Now no archive, event or scrub touches
+any vault until the ledger has answered.
 
 The counter is a number, so a copy from after the auditor's last ordered report is not refused. A late report or the comparison of share digests then shows what it lacks.
 Those shares stay on the other disk, and count as lost.

@@ -59,12 +59,6 @@ impl DiskReporter {
         !matches!(self.pending, Some(DiskFinding::Start(_)))
     }
 
-    /// A store whose vault is older than its intake log has the default counter. The missed events would
-    /// hide that, so a refused vault would pass the check at the next start.
-    pub(crate) fn may_update_vault(&self) -> bool {
-        self.pending != Some(DiskFinding::Start(DiskCounter::default()))
-    }
-
     pub(crate) fn may_acknowledge(&self) -> bool {
         self.start_counter.is_none()
     }

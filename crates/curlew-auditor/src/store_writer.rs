@@ -78,10 +78,16 @@ impl Auditor {
 
     /// Removes and returns what the [`StoreWriter`] must do.
     pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
-        let commands = std::mem::take(&mut self.store_commands);
+        // The intake log and the vault can be of different times, and the ledger may refuse the pair. An archive
+        // would then move shares from the current one to the old one, and an event would make an old vault look current.
+        let may_update_vault = self.disk.is_checked();
+        let is_due = |(_, command): &mut (u64, StoreCommand)| {
+            may_update_vault || !matches!(command, StoreCommand::Archive(_))
+        };
+        let commands = Vec::from_iter(self.store_commands.extract_if(.., is_due));
         self.commit_timer.pending_put_count +=
             commands.iter().filter(|(_, command)| matches!(command, StoreCommand::Put(_))).count();
-        let blocks = match self.disk.may_update_vault() {
+        let blocks = match may_update_vault {
             true => std::mem::take(&mut self.maintenance.blocks),
             false => Vec::new(),
         };

@@ -127,6 +127,13 @@ impl Simulation {
         node.writer = StoreWriter::new(std::mem::replace(&mut node.backup, unmounted));
     }
 
+    /// Like [`Self::swap_disks`] for the vault alone.
+    pub fn swap_vaults(&mut self, id: AuditorId) {
+        let node = self.record_file_loss(id);
+        std::mem::swap(&mut node.writer.store_mut().vault, &mut node.backup.vault);
+        node.writer = StoreWriter::new(node.writer.store().open_copy());
+    }
+
     /// Lets `id` start without the operator's statement that every replacement of its disk otherwise has.
     pub fn withdraw_disk_acceptance(&mut self, id: AuditorId) {
         self.auditors[usize::from(id.0)].is_disk_accepted = false;

@@ -121,6 +121,7 @@ async fn drive_auditor(
         let disk_check = auditor.get_disk_check();
         if let Some(disk) = unchecked_disk.take_if(|_| disk_check != DiskCheck::Pending) {
             disk.finish_auditor_start(disk_check).with_context(|| disk.describe_failure())?;
+            store.start_scrub()?;
         }
         roster.update_roster(auditor.network())?;
         maintenance.inputs.send_inputs(auditor.poll_job_inputs());

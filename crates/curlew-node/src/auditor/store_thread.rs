@@ -1,11 +1,12 @@
 //! The thread that runs the [`StoreWriter`].
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use curlew_auditor::{StoreCompletion, StoreRequest, StoreWriter};
-use curlew_store::ShareStore;
+use curlew_store::{DiskVault, ShareStore};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -21,6 +22,8 @@ pub(super) struct StoreThread {
     requests: mpsc::SyncSender<StoreRequest>,
     /// An error is the failure that stopped the store.
     pub(super) completions: UnboundedReceiver<anyhow::Result<StoreCompletion>>,
+    vault: Arc<DiskVault>,
+    failures: UnboundedSender<anyhow::Result<StoreCompletion>>,
 }
 
 impl StoreThread {
@@ -34,10 +37,7 @@ impl StoreThread {
         registry.register("curlew_store_commit_seconds", help, commit_seconds.clone());
         let (requests, request_receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
         let (sender, completions) = unbounded_channel();
-        let failures = sender.clone();
-        spawn_scrub_thread(store.vault().clone(), move |error| {
-            _ = failures.send(Err(error.into()))
-        })?;
+        let (vault, failures) = (store.vault().clone(), sender.clone());
         thread::Builder::new().name("store".into()).spawn(move || {
             let writer = StoreWriter::new(store);
             let result =
@@ -46,7 +46,14 @@ impl StoreThread {
                 let _ = sender.send(Err(error.into()));
             }
         })?;
-        Ok(Self { requests, completions })
+        Ok(Self { requests, completions, vault, failures })
+    }
+
+    /// Call it once the ledger has checked the disk. Beside an old intake log, the scrub would remove
+    /// the chunks whose attachments only the current one has.
+    pub(super) fn start_scrub(&self) -> io::Result<()> {
+        let failures = self.failures.clone();
+        spawn_scrub_thread(self.vault.clone(), move |error| _ = failures.send(Err(error.into())))
     }
 
     /// Queues `request`. It blocks while the queue is full, so a slow disk stops the auditor from

@@ -6,7 +6,10 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use curlew::cluster::{LocalCluster, Node, Topology};
+use curlew_crypto::SoftwareKeystore;
 use curlew_faults::disk::{clear_directory, copy_directory, list_files};
+use curlew_messages::maintenance::TOTALS_START;
+use curlew_store::{RowStatus, inspect_vault};
 use rustix::process::Signal;
 
 use crate::harness::{BackgroundProcess, EXECUTABLE, Execution, TestCluster, wait_until};
@@ -301,6 +304,56 @@ fn disk_that_the_ledger_has_refused_can_be_accepted_once() {
     swap_block_devices(&returning.data_directory(), &volume);
     start_node(&cluster, &returning, "").expect_success();
     wait_for_holders(&cluster);
+}
+
+/// The other half of the store is current, so a refused start must not change it.
+#[test]
+fn refused_start_on_half_of_an_earlier_store_loses_no_payment() {
+    for name in ["shares/vault", "shares/intake"] {
+        let cluster = TestCluster::start(1);
+        // Until a checkpoint, the vault refers to the flows in the intake log.
+        cluster.run_command("schedule set --checkpoint-interval 1h").expect_success();
+        let nodes = [1, 2, 3, 4].map(|firm| stop_node(&cluster, &format!("f0{firm}-a1")));
+        let get_paths = |it: &Node| (it.data_directory().join(name), cluster.get_path(&it.name));
+        for (directory, copy) in nodes.iter().map(get_paths) {
+            copy_directory(&directory, &copy).unwrap();
+        }
+        cluster.run_command("cluster up").expect_success();
+        // A job raises the vault's height.
+        cluster.run_command("refresh --wait").expect_success();
+        cluster.generate_payments("payments.csv", PAYMENT_COUNT, "");
+        cluster.run_command("submit payments.csv --wait").expect_success();
+        if name == "shares/intake" {
+            wait_until("the vaults have the payments", || {
+                nodes.iter().all(|it| count_vault_rows(it) == PAYMENT_COUNT).then_some(())
+            });
+        }
+        nodes.iter().for_each(|node| node.pid_file().send_signal(Signal::KILL).unwrap());
+        let start_on_other_half = |node: &Node| {
+            stop_node(&cluster, &node.name);
+            let (directory, other) = get_paths(node);
+            swap_directories(&directory, &other);
+            start_node(&cluster, node, "")
+        };
+        nodes[..2].iter().for_each(|node| drop(start_on_other_half(node).expect_success()));
+        for node in &nodes[2..] {
+            start_on_other_half(node).expect_error(&["unrepaired losses"]);
+        }
+        nodes[2..].iter().for_each(|node| drop(start_on_other_half(node).expect_success()));
+        wait_until("every vault has every payment", || {
+            nodes.iter().all(|it| count_vault_rows(it) == PAYMENT_COUNT).then_some(())
+        });
+        wait_for_holders(&cluster);
+    }
+}
+
+fn count_vault_rows(auditor: &Node) -> usize {
+    let keystore = SoftwareKeystore::open(&auditor.directory.join("node.key")).unwrap();
+    let (directory, mut row_count) = (auditor.data_directory().join("shares"), 0);
+    let result = inspect_vault(directory, &keystore, 0..TOTALS_START, |status, _| {
+        row_count += usize::from(status == RowStatus::Current);
+    });
+    result.map_or(0, |_| row_count)
 }
 
 #[test]

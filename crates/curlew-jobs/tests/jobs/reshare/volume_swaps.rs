@@ -105,6 +105,30 @@ fn earlier_vault_stays_refused_although_its_intake_log_is_current() {
 }
 
 #[test]
+fn refused_start_on_an_earlier_vault_leaves_the_open_batches() {
+    let (mut network, auditors) = start_with_earlier_copies();
+    let simulation = &mut network.simulation;
+    let batch_count = simulation.batches().len();
+    simulation.submit_payments(MemberId(0), 5, 40);
+    // The auditors stop before they see the block that settles the batch.
+    assert!(simulation.run_until(TIMEOUT_MS, |it| {
+        it.batches().values().skip(batch_count).any(|it| it.is_settled)
+    }));
+    restart_unaccepted(simulation, &auditors, Simulation::swap_vaults);
+    simulation.run_for(10_000);
+    let mut refused_count = 0;
+    for auditor in auditors {
+        if let Some(outage) = simulation.take_disk_refusal(auditor) {
+            restart_unaccepted(simulation, &[auditor], Simulation::swap_vaults);
+            simulation.end_fault(outage);
+            refused_count += 1;
+        }
+    }
+    assert_eq!(refused_count, 2);
+    assert_complete_repair(&mut network, "the latest vaults have returned");
+}
+
+#[test]
 fn copies_run_unattended_between_repairs_and_then_displace_their_volumes() {
     let (mut network, auditors) = start_with_earlier_copies();
     for pair in auditors.chunks(2) {
