@@ -21,14 +21,14 @@ pub(super) struct QueueDelay {
     departure_rate: f64,
     updated_ms: u64,
     is_above_target: bool,
-    /// When the delay last crossed the target.
+    /// When the delay last crossed the target, plus the stalls since then.
     crossed_ms: u64,
     is_overloaded: bool,
 }
 
 impl QueueDelay {
-    /// Records that `departure_count` payments have left the queue, and that `queue_length` remain. No overload
-    /// begins unless the ledger has made a block since half of the burst duration, as of `block_time_ms`.
+    /// Records that `departure_count` payments have left the queue, and that `queue_length` remain. A ledger
+    /// stall postpones an overload: the time from half of the burst duration after `block_time_ms` does not count.
     pub(super) fn record_queue(
         &mut self,
         now_ms: u64,
@@ -39,9 +39,11 @@ impl QueueDelay {
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_ms, now_ms));
         self.departure_rate *= (-(elapsed_ms as f64) / RATE_TIME_CONSTANT_MS).exp();
         self.departure_rate += departure_count as f64 / RATE_TIME_CONSTANT_MS;
-        let is_stalled = now_ms >= block_time_ms + BURST_DURATION_MS / 2;
-        let is_above_target =
-            self.estimate_excess_ms(queue_length) > 0 && (self.is_overloaded || !is_stalled);
+        if !self.is_overloaded {
+            self.crossed_ms +=
+                elapsed_ms.min(now_ms.saturating_sub(block_time_ms + BURST_DURATION_MS / 2));
+        }
+        let is_above_target = self.estimate_excess_ms(queue_length) > 0;
         if std::mem::replace(&mut self.is_above_target, is_above_target) != is_above_target {
             self.crossed_ms = now_ms;
         }
@@ -92,6 +94,16 @@ mod tests {
         assert_eq!([240, 1000].map(|it| delay.get_excess_ms(it)), [Some(0), Some(749)]);
         record_period(&mut delay, 12_900..13_100, 0);
         assert_eq!(delay.get_excess_ms(1000), None);
+    }
+
+    #[test]
+    fn slow_blocks_only_postpone_an_overload() {
+        let mut delay = QueueDelay::default();
+        let start_ms = (0..10_000).find(|&now_ms| {
+            delay.record_queue(now_ms, now_ms / 800 * 800, 1, 5000);
+            delay.get_excess_ms(5000).is_some()
+        });
+        assert_eq!(start_ms, Some(1299));
     }
 
     #[test]
