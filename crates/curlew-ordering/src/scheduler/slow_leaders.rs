@@ -29,7 +29,10 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     /// since a few votes to nullify can spoil a view. After `f + 1` views without a finalization they skip none.
     pub fn is_skipped(&self, view: u64) -> bool {
         let index = self.leaders().get_leader_index(view);
-        (self.skipped_leaders.contains(&index) || self.disconnected_until.contains_key(&index))
+        // With more than f failed connections, the fault is this node's.
+        let is_disconnected = self.disconnected_until.contains_key(&index)
+            && self.disconnected_until.len() <= self.leaders().fault_tolerance();
+        (self.skipped_leaders.contains(&index) || is_disconnected)
             && view <= self.pacer.finalized_view + self.leaders().fault_tolerance() as u64 + 1
     }
 
@@ -117,6 +120,15 @@ mod tests {
             scheduler.handle_disconnection(3, now);
             let actions = scheduler.poll_actions(now + Duration::from_millis(elapsed_ms));
             assert_eq!(actions.skips_leader, is_expected);
+        }
+    }
+
+    #[test]
+    fn node_that_loses_more_than_three_connections_skips_no_leader() {
+        for (last_index, is_expected) in [(5, true), (6, false)] {
+            let (mut scheduler, now) = run_views(5, &[]);
+            (3..=last_index).for_each(|index| scheduler.handle_disconnection(index, now));
+            assert_eq!(scheduler.poll_actions(now).skips_leader, is_expected);
         }
     }
 
