@@ -151,9 +151,7 @@ impl Disks {
     ) {
         let (auditor, now) = (report.auditor, context.now);
         let state = self.0.entry(auditor).or_default();
-        let refuses_old_disks = context.network.protocol().refuses_old_disks;
         let needs_repair = match report.finding {
-            DiskFinding::AcceptedStart(_) if !refuses_old_disks => return,
             DiskFinding::Start(counter) | DiskFinding::AcceptedStart(counter) => {
                 counter.incarnation != state.counter.incarnation || counter < state.counter
             }
@@ -171,7 +169,7 @@ impl Disks {
         match report.finding {
             DiskFinding::Start(_)
                 if needs_repair
-                    && refuses_old_disks
+                    && context.network.protocol().refuses_old_disks
                     && resharing.count_unrepaired_firms(context.network, Some(auditor))
                         > MAX_LOST_FIRM_COUNT =>
             {

@@ -29,7 +29,9 @@ pub enum DiskFinding {
     Corruption(Range<u64>),
     /// Like `Start`, on a disk that the operator has accepted, so the ledger does not refuse it. Its event
     /// has `Start`.
-    AcceptedStart(DiskCounter),
+    AcceptedStart(
+        #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] DiskCounter,
+    ),
 }
 
 /// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`].
