@@ -137,3 +137,7 @@ and the worst 22 and 32%. No verdict was wrong or missing.
 
 The first run had one retransmission timeout on all machines together. The MTU was 60,000 bytes, which makes the initial window large, so slow start could still matter at 1,500.
 The slowest machine was that of the busiest member's gateway, with a p99 of 576 and 640 ms against the median machine's 397 and 423. A cold start waits in that gateway's `queue`, for up to 1.5 s.
+
+## Commit 510d02e2
+
+On the same 21 machines: does the window that opens on delivery end the cold start, what is the worst second when firms fail, do shorter blocks help where cores are spare, and does a paced refresh leave the tail alone?
