@@ -1,7 +1,7 @@
 //! Expansion of a key into uniform words with AES-256 in counter mode.
 
 #[cfg(target_arch = "x86_64")]
-mod vaes;
+mod x86;
 
 use aes::Aes256Enc;
 use aes::cipher::{KeyIvInit, StreamCipher};
@@ -14,7 +14,7 @@ use crate::{Element, MODULUS, Secret};
 /// a prefix of a longer one, so a key serves one purpose only.
 pub fn expand_key(key: &Secret, words: &mut [Element]) {
     #[cfg(target_arch = "x86_64")]
-    if vaes::try_expand_key(key.expose(), words) {
+    if x86::try_expand_key(key.expose(), words) {
         return;
     }
     expand_portably(key, words);
@@ -121,6 +121,12 @@ mod tests {
             expand_key(&key, &mut actual);
             expand_portably(&key, &mut expected);
             assert_eq!(actual, expected, "{word_count} words");
+            #[cfg(target_arch = "x86_64")]
+            if x86::is_supported() {
+                actual.fill(Element::ONE);
+                assert!(x86::try_expand_without_vaes(key.expose(), &mut actual));
+                assert_eq!(actual, expected, "{word_count} words without VAES");
+            }
         }
     }
 
