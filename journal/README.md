@@ -37,6 +37,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [What a message costs](link-cost.md)
 - [Costs that all roles share](shared-costs.md)
 - [The ledger nodes' work for each block](ledger-cost.md)
+- [Where a gateway's CPU goes at 12 keys](gateway-profile.md)
 - [The cost of an idle network](idle-cost.md)
 - [Pacing the stores' background work](merge-pacing.md)
 - [The cost of the archiver and the witness](archiver-cost.md)
