@@ -1,7 +1,5 @@
 //! Sharing a payment and committing to the shares.
 
-use std::cell::Cell;
-
 use arrayvec::ArrayVec;
 use curlew_crypto::sharing::extrapolate;
 use curlew_crypto::{
@@ -18,7 +16,6 @@ use crate::answer::ShortHash;
 use crate::hidden::{KEY_WORD_COUNT, SeatRandomness, create_key, write_authenticators};
 use crate::layout::{Layout, Section, is_seeded};
 use crate::opening::SeatOpening;
-use crate::secret_words::SecretWords;
 use crate::share_tree::{
     ShareSections, ShareTree, compute_commitment, hash_identity, hash_shares,
     hash_with_public_inputs,
@@ -26,11 +23,8 @@ use crate::share_tree::{
 use crate::witness::{PaddedKeys, write_witness};
 use crate::{CompiledPolicy, Opening};
 
-thread_local! {
-    /// The shares of 5 seats. [`share_section`] writes each word before it reads it, so the buffer needs no
-    /// clearing, and stays in the cache from one payment to the next.
-    static SHARE_BUFFER: Cell<Vec<Element>> = const { Cell::new(Vec::new()) };
-}
+/// A vector that is erased when it is dropped.
+pub(crate) type SecretWords = Zeroizing<Box<[Element]>>;
 
 /// The payment cannot be encoded under the policy.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -205,7 +199,7 @@ pub(crate) fn encode_payment(
 ) -> Result<(PublicTerms, PaddedKeys, SecretWords), CommitError> {
     let (terms, limit) = check_payment(policy, payment)?;
     let layout = policy.get_layout(terms.size_class);
-    let mut words = SecretWords::new(layout.word_count());
+    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
     let keys = policy.policy().pad_screening_keys(payment, layout.key_count);
     write_witness(policy, layout, payment, &keys, limit, &mut words);
     Ok((terms, keys, words))
@@ -307,10 +301,7 @@ pub(crate) fn share_section(
     bytes: &mut [Vec<u8>; COMMITTEE_SIZE],
 ) {
     let Section { random_start, word_count } = section;
-    let mut buffer = SHARE_BUFFER.take();
-    if buffer.len() < (THRESHOLD + 1) * word_count {
-        buffer.resize((THRESHOLD + 1) * word_count, Element::ZERO);
-    }
+    let mut buffer = vec![Element::ZERO; (THRESHOLD + 1) * word_count];
     let (mut next, points) = buffer.split_at_mut(word_count);
     let mut points = points.chunks_exact_mut(word_count);
     let mut points: [_; THRESHOLD] = Seat::ALL.first_chunk().expect("4 of 7").map(|seat| {
@@ -332,5 +323,4 @@ pub(crate) fn share_section(
         std::mem::swap(&mut points[0], &mut next);
         points.rotate_left(1);
     }
-    SHARE_BUFFER.set(buffer);
 }

@@ -37,7 +37,6 @@ mod policy;
 mod prover;
 mod query;
 mod retained;
-mod secret_words;
 mod share_tree;
 mod step_tree;
 mod term;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use curlew_crypto::sharing::{extrapolate, get_secret_weight};
+use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Seat, THRESHOLD};
 
 use crate::CommittedPayment;
@@ -84,12 +85,7 @@ impl<'a> MessageWriter<'a> {
             let (seat_range, weight) = (self.get_seat_range(seat), get_secret_weight(seat));
             let shares =
                 &mut Extension::from_words_mut(&mut self.values[seat_range])[range.clone()];
-            // A step has too few messages for a vector operation.
-            for index in 0..messages.len() {
-                let (share, message) = (&mut shares[index], messages[index]);
-                share.real = message.real.multiply_add(weight, share.real);
-                share.imaginary = message.imaginary.multiply_add(weight, share.imaginary);
-            }
+            add_scaled(shares, messages, weight.into());
             alterations.alter_message_shares(step, seat, shares);
             let key = &self.payment.shares[seat.index()].key;
             transcript.add_shares(get_seat_node(self.index, seat), step, key, shares);

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{add_scaled, dot, multiply, prefetch, run_with_bmi2};
+use curlew_crypto::vector::{add_scaled, dot, multiply, run_with_bmi2};
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, SizeClass};
 
@@ -33,7 +33,6 @@ pub(crate) fn send_messages(
     let step_count = transcript.step_count();
     let mut query = Query { challenges: Vec::with_capacity(step_count), hint: Hint::default() };
     for writer in &mut *writers {
-        prefetch(&writer.payment.words);
         let mut values = compute_quotient_values(writer.circuit, table, &writer.payment.words);
         alterations.alter_quotient_values(&mut values);
         writer.send_values(transcript, 0, &values, alterations);
@@ -102,20 +101,16 @@ pub(crate) fn compute_quotient_values(
 ) -> KeyValues {
     let Circuit { challenges, layout, .. } = circuit;
     let keys = layout.get_keys(words);
-    let (mut values, mut norms) = (KeyValues::new(), KeyWords::new());
-    for (index, &[bucket, fingerprint]) in keys.iter().enumerate() {
-        let divisor = challenges.point - fingerprint.into();
-        let dividend = table[get_bucket_index(bucket)]
-            - words[layout.remainders.start + index].into()
-            + challenges.residue_weight * words[layout.separation.start + index];
-        values.push(dividend * divisor.conjugate());
-        norms.push(divisor.norm());
-    }
+    let divisors = keys.iter().map(|&[_, fingerprint]| challenges.point - fingerprint.into());
+    let mut norms: KeyWords = divisors.clone().map(Extension::norm).collect();
     Element::invert_all(&mut norms);
-    for (value, &inverse_norm) in values.iter_mut().zip(&norms) {
-        *value = *value * inverse_norm;
-    }
-    values
+    let dividends = keys.iter().enumerate().map(|(index, &[bucket, _])| {
+        table[get_bucket_index(bucket)] - words[layout.remainders.start + index].into()
+            + challenges.residue_weight * words[layout.separation.start + index]
+    });
+    (dividends.zip(divisors).zip(norms))
+        .map(|((dividend, divisor), inverse_norm)| dividend * divisor.conjugate() * inverse_norm)
+        .collect()
 }
 
 fn get_bucket_index(bucket: Element) -> usize {
