@@ -1,7 +1,7 @@
 # Where a gateway's CPU goes at 12 keys
 
 This continues [gateway-cost.md](gateway-cost.md) and [proof-format-4.md](proof-format-4.md). The goal was half of the 40 gateways' CPU for a payment. **It is missed by far:**
-the gain is about 5%. No timer, state, message or format came or went, and every commitment and proof is the same as before.
+the gain is about 4%, and by the crate's benchmark 2% more from the scan. No timer, state, message or format came or went, and every commitment and proof is the same as before.
 
 ## Profile and roofline
 
@@ -21,7 +21,7 @@ for a payment where others take 974. The parts are from `perf record -a -g` with
 | stacks that `perf` did not resolve | 71 | about two thirds with payments |
 
 The parts that grow with payments come to about 250 of 465 µs. Half is therefore out of reach even with no work for a block, unless the proof shrinks, and 4 explicit shares are its floor.
-In a profile of the proof, no function of ours has more than 7%. The rest is mostly cache misses: 112 processes share the caches, and each wakes for a few messages at a time.
+In a profile of the proof, no function of ours has more than 9%. The rest is mostly cache misses: 112 processes share the caches, and each wakes for a few messages at a time.
 
 ## Changes
 
@@ -47,7 +47,6 @@ Each change's own part in those profiles, in µs for a payment. The first run wa
 | New ids are looked up in the cached filters, without another thread. | validation, the lookup and the pool's threads | 35.5, 37.4, 39.2 | 30.6, 29.7, 28.4 |
 | Index rows take one allocation, and cached records are boxed. | events, writes and flushes | 17.2, 24.1, 24.4 | 20.4, 19.3, 18.5 |
 | The follower keeps each node's greatest confirmed height. | `has_reached` | 0.9, 1.4, 1.4 | 0.5, 0.8, 0.5 |
-| The dealer shares short messages in scalar code, erases with `fill`, and reuses a buffer. | commit, prove, encode | 121, 108, 111 | 109, 108, 109 |
 
 The crate's benchmark on a busy Zen 5, with a bundle of 24. The other instruction sets were forced by a temporary switch. Cells are the best, the median and the worst of 7 alternating runs, in µs.
 
@@ -59,7 +58,7 @@ The crate's benchmark on a busy Zen 5, with a bundle of 24. The other instructio
 | | holder's scan, AVX2 | 111, 192, 250 | 83, 125, 183 |
 | AES-NI for processors without VAES | a payment, with its 7 holders | 154, 181, 243 | 99, 131, 174 |
 
-The dealer's change and packing without masks were timed only together: the best of 15 runs fell from 96 to 90 µs with IFMA. With AVX2, where packing is unchanged, the best were 97 and 104, the third best 107 and 106.
+With IFMA, packing without masks took a payment from 96 to 89 µs in the best of 31 runs, and from 143 to 137 in the median. Equal code differed by up to 8% in those runs, so this is weak evidence.
 
 **Masked loads defeat the prefetcher of Zen 5.** A scan of 3.2 MB in C took 195 µs from the cache, 990 from memory with a mask on each load, and 196 without. Reading alone takes 125 to 140.
 
@@ -67,12 +66,13 @@ The dealer's change and packing without masks were timed only together: the best
 
 | idea | result |
 | --- | --- |
-| Fewer bounds checks and reductions in the division by a key, the slots' rounds and the extrapolation | 3.5% fewer instructions by callgrind, but `commit` took 33 µs for 28.5 at best. The division's new loop was the cause. Dropped. |
+| Short messages shared in scalar code, an erasure with `fill`, and a reused buffer (5fbd0e3f) | Their symbols had 11% of the dealer's profile, but the cluster took 109, 108 and 109 µs for 121, 108 and 111, and the benchmark 89.8 for 88.6 at best. Reverted. |
+| Fewer bounds checks and reductions in the division by a key, the slots' rounds and the extrapolation | 18,000 fewer instructions by callgrind, but `commit` took 33 µs for 28.5 at best. The division's new loop was the cause. Dropped. |
 | No scan in each block | Not found. Every sumcheck round after the first needs the table folded over all buckets, and ρ must follow the commitment. |
 | Verdicts from vote receipts that name the outcomes, and no votes to the gateway | The largest item left: 12 messages and about 9 signatures for each batch, about 35 µs by the profile. A gateway would serve a verdict whose signatures it lacks, so a provisional certificate in a stall would depend on a witness. Late auditors are also recognized by their votes. |
 | The same votes, with their signatures checked only when the ledger is late | 13 µs, with the same question about certificates. |
 | One index record for a block | The writes are 7 µs now. Readers need the rows of unsettled batches, so a record would need an overlay of its own. |
-| One submission for a block, timed for the proposal | A gateway sees a block about two intervals after its proposal, with a jitter near a third of an interval under load. A miss costs a whole block. |
+| One submission for a block, timed for the proposal | A gateway sees a block about two intervals after its proposal, so I expect its prediction to be poor under load. A miss costs a whole block. |
 | A cache of screening keys by party | At most 25 µs. It keeps parties in memory after their payments, and its gain would come from the load generator's skew. |
 
 ## Wrong guesses
