@@ -20,6 +20,7 @@ use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, CommonState, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
+    SupportedCipherSuite,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -62,13 +63,23 @@ pub(crate) fn list_protocols(
     versions.rev().map(|version| format!("{prefix}/{version}/{network_id}").into_bytes()).collect()
 }
 
+/// Returns the processor's faster implementation of `TLS_AES_128_GCM_SHA256`. aws-lc uses VAES only with
+/// AVX-512, and ring also with AVX2. See journal/shared-costs.md.
+fn select_cipher_suite() -> SupportedCipherSuite {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
+    cipher_suite::TLS13_AES_128_GCM_SHA256
+}
+
 /// Returns the configurations of both sides, which offer the ALPN `protocols`.
 pub(crate) fn create_configs(
     keystore: Arc<dyn Keystore>,
     protocols: Vec<Vec<u8>>,
 ) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
     let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        cipher_suites: vec![select_cipher_suite()],
         // Recorded traffic contains shares, which must stay secret for decades.
         kx_groups: vec![kx_group::X25519MLKEM768],
         ..default_provider()
