@@ -3,6 +3,7 @@
 mod annotations;
 mod builder;
 mod entry;
+mod labels;
 mod list;
 mod ofac_csv;
 mod persons;

@@ -69,7 +69,7 @@ static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// A shorter word before a name is an item number and no identifier.
-const MIN_CODE_LENGTH: usize = 6;
+pub(super) const MIN_CODE_LENGTH: usize = 6;
 
 /// The words of a label before a name, which unlike any other word before a colon are no party.
 const NAME_LABELS: [&str; 14] = [
@@ -116,10 +116,17 @@ pub(super) fn remove_comment(line: &str) -> &str {
     prefixes.find(|prefix| !is_label(prefix)).unwrap_or(line)
 }
 
+/// Returns `line` after its bullet or item number.
+pub(super) fn remove_item_mark(line: &str) -> &str {
+    let text = line[ITEM_MARK.find(line).map_or(0, |mark| mark.end())..].trim();
+    let name = ATTACHED_NUMBER.captures(text).and_then(|captures| captures.get(1));
+    &text[name.map_or(0, |name| name.start())..]
+}
+
 /// Returns what `line` declares its party to be, and the text after that label. A line with several names
 /// declares nothing.
 pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
-    let text = &line[ITEM_MARK.find(line).map_or(0, |mark| mark.end())..];
+    let text = remove_item_mark(line);
     match TYPE_LABEL.captures(text) {
         Some(label) if !NAME_SEPARATOR.is_match(line) => {
             let kind = label.get(1).map_or(EntryKind::Person, |_| EntryKind::Organization);
@@ -130,10 +137,9 @@ pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
 }
 
 pub(super) fn split_line(line: &str) -> LineValues {
-    let text = ITEM_MARK.replace(line, "");
-    let text = ATTACHED_NUMBER.replace(text.trim(), "$1");
-    let mut result = split_value(&text);
-    let aliases = NAME_SEPARATOR.split(&text).filter(|alias| *alias != text);
+    let text = remove_item_mark(line);
+    let mut result = split_value(text);
+    let aliases = NAME_SEPARATOR.split(text).filter(|alias| *alias != text);
     let aliases = Vec::from_iter(aliases.map(|alias| alias.trim_matches([' ', ',', ':', ')'])));
     // `BIC/123456` may be two values, or one account at the bank.
     let is_code = |part: &str| part != text && classify_identifier(part).is_some();
@@ -151,20 +157,38 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let parts = text.split(',').map(str::trim);
     if parts.clone().any(is_code) {
         let is_value = |part: &&str| {
-            (is_code(part) && !is_family_name(part, &text))
+            (is_code(part) && !is_family_name(part, text))
                 || (has_business_term(part) && is_name(part))
         };
         result.possible_values.extend(parts.clone().filter(is_value).map(str::to_owned));
     }
     // An unknown word before a colon may be a label too.
-    let unlabeled_text = text
-        .split_once(": ")
-        .filter(|(label, _)| !label.contains(' ') || label.split(' ').any(is_name_label));
+    let unlabeled_text = text.split_once(": ").filter(|(label, _)| {
+        label.split_whitespace().filter(|word| is_word(word)).count() < 2
+            || label.split_whitespace().map(trim_word).any(is_name_label)
+    });
+    // `split_value` removes only a short label of letters.
+    if let Some((_, value)) = unlabeled_text.filter(|_| !LABEL.is_match(text))
+        && (is_name(value) || is_number(value))
+    {
+        let LineValues { values, possible_values, .. } = split_value(value);
+        result.possible_values.extend(values.into_iter().chain(possible_values));
+    }
+    // In `Acme Ltd BIC: ABCDFRPP`, a name precedes the label.
+    if let Some((label, _)) = text.split_once(": ") {
+        let mut words = Vec::from_iter(label.split_whitespace());
+        let word_count = words.len();
+        while words.pop_if(|word| is_identifier_label(trim_word(word))).is_some() {}
+        let name = words.join(" ");
+        if words.len() < word_count && LABEL.is_match(text) && is_name(&name) && !is_label(&name) {
+            result.possible_values.push(name);
+        }
+    }
     // Unlike a slash, `a.k.a.` starts no address.
-    let declared_aliases = (NAME_SEPARATOR.find_iter(&text).zip(aliases.iter().skip(1)))
+    let declared_aliases = (NAME_SEPARATOR.find_iter(text).zip(aliases.iter().skip(1)))
         .filter(|(separator, _)| separator.as_str() != " / ")
         .map(|(_, alias)| *alias);
-    let texts = [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1));
+    let texts = [text].into_iter().chain(unlabeled_text.map(|parts| parts.1));
     for text in texts.chain(declared_aliases) {
         result.inverted_names.extend(find_inverted_name(text, false));
         match find_name_before_remark(text) {
@@ -182,11 +206,11 @@ pub(super) fn split_line(line: &str) -> LineValues {
     // A comma, a colon and brackets have their own readings above.
     let is_joined =
         |name: &&str| !text[name.len()..].trim_start().starts_with([',', ':', '(', ')', '[', ']']);
-    for name in list_leading_names(&text).into_iter().filter(is_joined).filter(|it| is_name(it)) {
+    for name in list_leading_names(text).into_iter().filter(is_joined).filter(|it| is_name(it)) {
         result.possible_values.extend(split_value(name).values);
     }
     // `ABCDFRPP-KST` is a BIC with its branch code.
-    for value in [&*text].into_iter().chain(text.split_whitespace().map(trim_word)) {
+    for value in [text].into_iter().chain(text.split_whitespace().map(trim_word)) {
         let code = compact_identifier(&value.replace(|it: char| it.is_ascii_punctuation(), ""));
         if value.contains(|it: char| it.is_ascii_punctuation())
             && !value.contains(',')
@@ -197,10 +221,10 @@ pub(super) fn split_line(line: &str) -> LineValues {
             result.possible_values.push(code);
         }
     }
-    let words = Vec::from_iter(remove_remark(&text).split_whitespace());
+    let words = Vec::from_iter(remove_remark(text).split_whitespace());
     let words = words.iter().copied().filter(|word| words.len() == 2 && !is_capitalized(word));
     let mut codes = parts.filter(|part| is_code(part)).chain(words);
-    if let Some(code) = codes.find(|code| is_family_name(code, &text)) {
+    if let Some(code) = codes.find(|code| is_family_name(code, text)) {
         result.family_names.push(code.to_owned());
     }
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
@@ -257,7 +281,7 @@ fn is_label(text: &str) -> bool {
         || words.next_back().is_some_and(|word| word.eq_ignore_ascii_case("name"))
 }
 
-fn is_name_label(word: &str) -> bool {
+pub(super) fn is_name_label(word: &str) -> bool {
     NAME_LABELS.iter().any(|label| label.eq_ignore_ascii_case(word))
 }
 

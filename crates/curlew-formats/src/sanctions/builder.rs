@@ -10,6 +10,7 @@ use curlew_rules::{
 
 use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
+use super::labels::{NormalizedLine, normalize_label};
 use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
 use super::typed::TYPED_FORM;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
@@ -64,13 +65,38 @@ pub(super) struct ListBuilder {
 impl ListBuilder {
     /// Adds the `whole_text` on `line` of a plain list.
     pub(super) fn add_line(&mut self, line: u64, whole_text: &str) -> Result<(), InputError> {
-        let (kind, text) = split_type_label(whole_text);
-        if !is_screened(text) {
+        let normalized_line = normalize_label(whole_text);
+        let name = match &normalized_line {
+            Some(NormalizedLine::Labeled(text)) => text,
+            _ => whole_text,
+        };
+        if !is_screened(split_type_label(name).1) {
             self.add_warning(format!("line {line}: is a placeholder, which matches no party"));
             return Ok(());
         }
         let entry_index = self.entries.len() as u32;
-        self.entries.push(ListEntry { reference: String::new(), name: whole_text.to_owned() });
+        self.entries.push(ListEntry { reference: String::new(), name: name.to_owned() });
+        self.add_reading(line, entry_index, name);
+        match normalized_line {
+            // `customer:000017` may be an identifier as a whole.
+            Some(NormalizedLine::Labeled(_)) if !whole_text.contains(char::is_whitespace) => {
+                self.add_keys(entry_index, &expand_listed_identifier(whole_text));
+            }
+            Some(NormalizedLine::Ambiguous(text)) => {
+                self.add_warning(format!(
+                    "line {line}: has an unknown label, or a colon within its value, and is listed in \
+                     both readings"
+                ));
+                self.add_reading(line, entry_index, &text);
+            }
+            _ => {}
+        }
+        self.check_length()
+    }
+
+    /// Adds the keys of `labeled_text`, which is one reading of `line`, to the entry at `entry_index`.
+    fn add_reading(&mut self, line: u64, entry_index: u32, labeled_text: &str) {
+        let (kind, text) = split_type_label(labeled_text);
         let LineValues { values, possible_values, leading_words, family_names, inverted_names } =
             split_line(text);
         if values[0] != text {
@@ -137,7 +163,6 @@ impl ListBuilder {
             self.first_shortened_name.get_or_insert(name);
             self.ambiguous_lines.push(line);
         }
-        self.check_length()
     }
 
     /// Adds an entry of an official list, or extends the one with the same reference.

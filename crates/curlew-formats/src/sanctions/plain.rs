@@ -11,6 +11,7 @@ use regex::Regex;
 
 use super::annotations::{remove_comment, split_line};
 use super::builder::ListBuilder;
+use super::labels::{COLONS, NormalizedLine, normalize_label};
 use super::typed::TYPED_FORM;
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
@@ -48,7 +49,13 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
 pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, InputError> {
     let mut keys = BTreeSet::new();
     read_lines(source, |_, text| {
-        keys.extend(split_line(text).values.iter().flat_map(|value| expand_exemption(value)));
+        // A word with a digit, such as `customer:000017`, may be one identifier.
+        let is_code = !text.contains(char::is_whitespace) && text.contains(char::is_numeric);
+        let values = match normalize_label(text) {
+            Some(NormalizedLine::Labeled(line)) if !is_code => split_line(&line).values,
+            _ => split_line(text).values,
+        };
+        keys.extend(values.iter().flat_map(|value| expand_exemption(value)));
         if keys.len() > MAX_EXEMPT_KEY_COUNT {
             let cause = format!("the exemptions have more than {MAX_EXEMPT_KEY_COUNT} keys");
             return Err(InputError::new(cause));
@@ -116,8 +123,10 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
     if is_rounded_number(text) {
         return Err(InputError::new(ROUNDED_NUMBER));
     }
+    let has_label_cell = cells[0].trim_end().ends_with(|character| COLONS.contains(character));
     if row.is_multiline
-        || (cells.len() > 1 && classify_identifier(&compact_identifier(text)).is_none())
+        || (cells.len() > 1 + usize::from(has_label_cell)
+            && classify_identifier(&compact_identifier(text)).is_none())
         || text.contains([';', '|', '\0', '\x1b', '{', '<'])
         || text.starts_with(['[', '%'])
         || (text.contains(',') && !is_name_with_commas(text))

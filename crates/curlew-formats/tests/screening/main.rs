@@ -5,6 +5,7 @@ mod ambiguity;
 mod common;
 mod embedded;
 mod encodings;
+mod labels;
 mod mixed_text;
 mod name_parts;
 mod readings;
