@@ -110,7 +110,7 @@ fn parties_and_agents_of_the_original_change_their_roles() {
         read_records(message.replace("Instg", "X").replace("Instd", "Y")).unwrap().remove(0);
     assert_eq!([record.member, record.counterparty], ["DELTITMM", "GAMMFRPP"]);
     assert_eq!([record.debtor_name, record.creditor_name].map(Option::unwrap), ["Stilt", "Knot"]);
-    assert_eq!(record.original_payment_id.unwrap(), "M-1/INV/7");
+    assert_eq!(record.original_payment_id.unwrap(), "M-1/INV/7//?");
 }
 
 #[test]
@@ -241,7 +241,7 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn link_is_the_id_of_the_original_transfer(
+    fn link_is_the_id_of_the_original_transfer_or_has_an_unknown_number(
         message_id in "NONREF|MSG|[A-Z1-9][A-Z0-9/%]{0,34}",
         reference in "NOTPROVIDED|[A-Z1-9][A-Z0-9/%]{0,34}",
         transaction_id in "[A-Z0-9/]{0,9}",
@@ -261,7 +261,12 @@ proptest! {
             format_group(&message_id, "pacs.008.001.08")
         );
         let records = read_records(original + &format_message("", &[&content])).unwrap();
-        prop_assert_eq!(records[1].original_payment_id.as_ref(), Some(&records[0].payment_id));
+        let (link, id) = (records[1].original_payment_id.as_ref().unwrap(), &records[0].payment_id);
+        match uetr.is_empty() {
+            false => prop_assert_eq!(link, id),
+            true if id.len() <= 125 => prop_assert_eq!(link, &format!("{id}//?")),
+            true => prop_assert!(link.len() <= 128 && link.ends_with("//?")),
+        }
     }
 
     #[test]

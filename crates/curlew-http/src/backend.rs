@@ -45,10 +45,11 @@ pub enum ReturnFault {
     /// The return would probably fail too, and two failures would name the original's receiver.
     #[error("names a payment that has failed a rule, in its first audit or its latest re-audit")]
     FailedOriginal,
-    /// The references of a pacs.004 fit several payments.
+    /// The references of a pacs.004 can fit several payments.
     #[error(
-        "the original's message has several transactions with this EndToEndId; submit the return as \
-         CSV or JSON, with the payment_id in the original's advice and without message_references"
+        "the return has no OrgnlUETR, and the original's message may have several transactions with \
+         its EndToEndId; expected the payment_id in the original's advice, as OrgnlEndToEndId without \
+         OrgnlMsgId, or as original_payment_id in the output of `curlew validate --output csv`"
     )]
     AmbiguousOriginal,
 }

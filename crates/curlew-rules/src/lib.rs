@@ -59,7 +59,7 @@ pub use statement::{
     combine_balance,
 };
 pub use statement_record::StatementRecord;
-pub use uetr::{format_uetr_id, is_uetr_id};
+pub use uetr::{UNKNOWN_NUMBER_SUFFIX, format_uetr_id, is_uetr_id};
 pub use variants::{
     EntryKind, MAX_IBAN_WORD_COUNT, NameAmbiguity, PartyKeys, contains_iban,
     derive_embedded_bic_key, derive_party_keys, expand_exemption, expand_listed_identifier,

@@ -12,3 +12,7 @@ pub fn format_uetr_id(message_type: &str, uetr: u128, is_internal: bool) -> Stri
 pub fn is_uetr_id(payment_id: &str) -> bool {
     payment_id.starts_with("pacs.00") && payment_id.contains(':') && !payment_id.contains('/')
 }
+
+/// Ends the `original_payment_id` of a pacs.004 that names only a message and an `EndToEndId`. Several transactions
+/// of a message may have one `EndToEndId`, and their ids differ by a number that a return does not state.
+pub const UNKNOWN_NUMBER_SUFFIX: &str = "//?";

@@ -11,7 +11,7 @@ use curlew_crypto::{Digest, Keystore};
 use curlew_gateway::SealedTransaction;
 use curlew_http::{BackendError, NewPayment, ReturnFault};
 use curlew_messages::codec;
-use curlew_rules::{MemberId, Outcome, hash_payment_id};
+use curlew_rules::{MemberId, Outcome, UNKNOWN_NUMBER_SUFFIX, hash_payment_id};
 
 use super::advices::read_reaudits;
 use super::backend::Backend;
@@ -68,50 +68,37 @@ pub(super) async fn check_returns(
     payments: &[NewPayment],
 ) -> Result<Vec<(usize, BackendError)>, BackendError> {
     let returns = Vec::from_iter(payments.iter().enumerate().filter_map(|(index, new)| {
-        Some((index, new.payment.counterparty, new.original_payment_id.as_deref()?, new))
+        Some((index, new.payment.counterparty, new.original_payment_id.as_deref()?))
     }));
     if returns.is_empty() {
         return Ok(Vec::new());
     }
-    let (mut ids, mut namesake_ids) = (Vec::new(), Vec::new());
-    for &(_, sender, id, new) in &returns {
-        ids.push(Some(OriginalId(sender, hash_payment_id(id))));
-        // A pacs.004 without a UETR fits each transaction of a message with its `EndToEndId`.
-        let is_derived =
-            id.contains('/') && new.payment.screening_keys.reference_digest().is_some();
-        namesake_ids
-            .push(is_derived.then(|| OriginalId(sender, hash_payment_id(&format!("{id}//2")))));
-    }
-    let (originals, namesakes) =
-        tokio::join!(find_originals(backend, ids), find_originals(backend, namesake_ids));
+    let ids = returns.iter().map(|&(_, sender, id)| OriginalId(sender, hash_payment_id(id)));
+    let originals = find_originals(backend, ids.collect()).await;
     let positions = BTreeSet::from_iter(originals.iter().flatten().flatten().map(|it| it.0));
     let reaudits = read_reaudits(backend, positions.into_iter().collect(), false).await?;
-    let check = |original: Result<Option<Original>, _>, namesake: Result<Option<_>, _>| {
-        if namesake?.is_some() {
-            return Err(ReturnFault::AmbiguousOriginal.into());
-        }
-        let (position, outcome) = original?.ok_or(ReturnFault::UnknownOriginal)?;
+    let check = |id: &str, original: Result<Option<Original>, BackendError>| {
+        let (position, outcome) = original?.ok_or(match id {
+            _ if id.ends_with(UNKNOWN_NUMBER_SUFFIX) => ReturnFault::AmbiguousOriginal,
+            _ => ReturnFault::UnknownOriginal,
+        })?;
         let latest = [reaudits[&position].counterparty_limit, reaudits[&position].sanctions];
         let has_passed = outcome == Outcome::PASS
             && latest.iter().flatten().all(|it| it.verdict != Verdict::Fail);
         Ok::<_, BackendError>(has_passed.then_some(()).ok_or(ReturnFault::FailedOriginal)?)
     };
-    let results = returns.iter().zip(originals.into_iter().zip(namesakes));
-    Ok(results.filter_map(|(it, (left, right))| Some((it.0, check(left, right).err()?))).collect())
+    let results = returns.into_iter().zip(originals);
+    Ok(results.filter_map(|((index, _, id), it)| Some((index, check(id, it).err()?))).collect())
 }
 
 async fn find_originals(
     backend: &Backend,
-    ids: Vec<Option<OriginalId>>,
+    ids: Vec<OriginalId>,
 ) -> Vec<Result<Option<Original>, BackendError>> {
     let key = &*backend.keys.first;
-    let aliases = Vec::from_iter(ids.iter().flatten().map(|it| it.derive_alias(key)));
-    let mut rows = find_rows(backend, aliases.into_iter()).await.into_iter();
-    let open_row = |id: Option<OriginalId>| {
-        let Some(id) = id else { return Ok(None) };
-        Ok(rows.next().expect("each alias has a result")?.and_then(|it| id.open_original(key, it)))
-    };
-    ids.into_iter().map(open_row).collect()
+    let aliases = Vec::from_iter(ids.iter().map(|it| it.derive_alias(key)));
+    let rows = ids.into_iter().zip(find_rows(backend, aliases.into_iter()).await);
+    rows.map(|(id, row)| Ok(row?.and_then(|it| id.open_original(key, it)))).collect()
 }
 
 #[cfg(test)]

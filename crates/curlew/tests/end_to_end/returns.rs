@@ -231,3 +231,61 @@ fn api_takes_transfers_and_returns_as_messages_under_the_ids_of_submit() {
     }
     assert_eq!(close_day(&cluster, [-18, 18, 0]), json!(vec![["pass", "pass"]; 3]));
 }
+
+/// The agents of a message from m02 to m01.
+const RETURN_AGENTS: [&str; 2] = [
+    "<ClrSysMmbId><MmbId>m02</MmbId></ClrSysMmbId>",
+    "<ClrSysMmbId><MmbId>m01</MmbId></ClrSysMmbId>",
+];
+
+fn submit_pacs004(cluster: &TestCluster, references: &str) -> Execution {
+    cluster.write_file("r.xml", format_pacs004(RETURN_AGENTS, references, 5));
+    cluster.run_command("submit r.xml --wait")
+}
+
+fn format_references(message_id: &str, reference: &str) -> String {
+    format!(
+        "<OrgnlGrpInf><OrgnlMsgId>{message_id}</OrgnlMsgId></OrgnlGrpInf>\
+         <OrgnlEndToEndId>{reference}</OrgnlEndToEndId>"
+    )
+}
+
+#[test]
+fn return_without_a_uetr_is_never_linked_to_another_transaction_with_its_end_to_end_id() {
+    let cluster = start_cluster("");
+    // These are the ids of messages without UETRs. m02 never gets the advice of `M-3/E//2`.
+    let ids = ["M-1/E", "M-2/NOTPROVIDED", "M-3/E", "NONREF/E//1/"];
+    let rows = ids.map(|id| format!("{id},m01,m02,C1,9"));
+    let rows = Vec::from_iter(rows.iter().map(String::as_str));
+    let later_rows =
+        ["M-1/E//2,m01,m03,C1,9", "M-1/E//3,m01,m02,LISTED1,9", "M-1/E//4,m01,m02,C1,9"];
+    write_payments(&cluster, "p.csv", &[&rows[..], &later_rows].concat());
+    write_payments(&cluster, "q.csv", &["M-3/E//2,m01,m02,C1,9"]);
+    for file in ["p.csv", "q.csv"] {
+        cluster.run_command(&format!("submit {file} --wait")).expect_success();
+    }
+    deliver_advices(&cluster, "p.csv", "k").expect_success();
+    let expected = &["original_payment_id", "several transactions", "in the original's advice"];
+    for (message_id, reference) in
+        [("M-1", "E"), ("M-2", "NOTPROVIDED"), ("M-3", "E"), ("NONREF", "E")]
+    {
+        submit_pacs004(&cluster, &format_references(message_id, reference)).expect_error(expected);
+    }
+
+    // The converted return is refused until it has the id in the advice.
+    submit_pacs004(&cluster, &format_references("M-1", "E")).expect_error(expected);
+    let converted = cluster.run_offline("validate r.xml --output csv").expect_success();
+    for (id, error) in
+        [("M-1/E//?", Some(&expected[..])), ("M-1/E//3", Some(FAILED)), ("M-1/E", None)]
+    {
+        cluster.write_file("r.csv", converted.replace("M-1/E//?", id));
+        let execution = cluster.run_command("submit r.csv --wait");
+        match error {
+            Some(error) => drop(execution.expect_error(error)),
+            None => drop(execution.expect_success()),
+        }
+    }
+    submit_pacs004(&cluster, "<OrgnlEndToEndId>M-1/E//4</OrgnlEndToEndId>").expect_success();
+    let advice = cluster.run_command("advice create r.xml --payment-id return:m01:M-1/E//4");
+    assert_eq!(advice.expect_json()["payment"]["original_payment_id"], "M-1/E//4");
+}

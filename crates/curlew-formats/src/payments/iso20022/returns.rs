@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use curlew_rules::{MAX_PAYMENT_ID_LENGTH, PaymentRecord, format_uetr_id};
+use curlew_rules::{MAX_PAYMENT_ID_LENGTH, PaymentRecord, UNKNOWN_NUMBER_SUFFIX, format_uetr_id};
 
 use super::ids::{
     MAX_REFERENCES_LENGTH, format_id, hash_text, is_absent, join_references, shorten_text,
@@ -70,7 +70,8 @@ impl ReturnIds {
         record: PaymentRecord,
     ) -> Result<PaymentRecord, InputError> {
         let is_internal = record.member.eq_ignore_ascii_case(&record.counterparty);
-        let (original_id, transaction_id) = derive_original_id(header, transaction, is_internal)?;
+        let OriginalReference { original_id, transaction_id, is_unique } =
+            derive_original_id(header, transaction, is_internal)?;
         let mut payment_id = format!("return:{}:{original_id}", record.counterparty.to_lowercase());
         let own_ids = [transaction.get_text("RtrId"), transaction_id];
         if let Some(own_id) = own_ids.into_iter().find(|it| !is_absent(it)) {
@@ -80,22 +81,37 @@ impl ReturnIds {
         *count += 1;
         // A message holds a return once, so a second one with its id must conflict with it.
         let references = join_references([&*count.to_string(), transaction.get_text("OrgnlTxId")]);
+        let link = match is_unique {
+            true => original_id,
+            false => {
+                let max_length = MAX_PAYMENT_ID_LENGTH - UNKNOWN_NUMBER_SUFFIX.len();
+                shorten_text(original_id, max_length) + UNKNOWN_NUMBER_SUFFIX
+            }
+        };
         Ok(PaymentRecord {
             payment_id: shorten_text(payment_id, MAX_PAYMENT_ID_LENGTH),
-            original_payment_id: Some(original_id),
+            original_payment_id: Some(link),
             message_references: shorten_text(references, MAX_REFERENCES_LENGTH),
             ..record
         })
     }
 }
 
-/// Returns the id that the reader gives the original of `transaction`, and its `TxId` if the id has no
-/// reference of the transaction itself.
+/// What a return states about its original.
+struct OriginalReference<'a> {
+    /// The id that the reader gives the first transaction with these references.
+    original_id: String,
+    /// The original's `TxId`, if `original_id` has no reference of the transaction itself.
+    transaction_id: &'a str,
+    /// Whether no other transaction can have these references.
+    is_unique: bool,
+}
+
 fn derive_original_id<'a>(
     header: &Element,
     transaction: &'a Element,
     is_internal: bool,
-) -> Result<(String, &'a str), InputError> {
+) -> Result<OriginalReference<'a>, InputError> {
     let group = transaction.find("OrgnlGrpInf").or(header.find("OrgnlGrpInf"));
     let [message_id, message_name, creation_time] = ["OrgnlMsgId", "OrgnlMsgNmId", "OrgnlCreDtTm"]
         .map(|name| group.map_or("", |it| it.get_text(name)));
@@ -105,7 +121,8 @@ fn derive_original_id<'a>(
         let settlement_method = transaction.get_text("OrgnlTxRef/SttlmInf/SttlmMtd");
         let message_type =
             select_message_type(is_customer_transfer(transaction, message_name), settlement_method);
-        return Ok((format_uetr_id(message_type, uetr, is_internal), ""));
+        let original_id = format_uetr_id(message_type, uetr, is_internal);
+        return Ok(OriginalReference { original_id, transaction_id: "", is_unique: true });
     }
     let reference = transaction.get_text("OrgnlEndToEndId");
     if reference.is_empty() || (message_id.is_empty() && is_absent(reference)) {
@@ -118,7 +135,8 @@ fn derive_original_id<'a>(
         "" => reference.to_owned(),
         _ => format_id(message_id, ["", creation_time], reference, own_references, 1),
     };
-    Ok((original_id, if is_absent(reference) { transaction_id } else { "" }))
+    let transaction_id = if is_absent(reference) { transaction_id } else { "" };
+    Ok(OriginalReference { original_id, transaction_id, is_unique: message_id.is_empty() })
 }
 
 /// Whether the original was a pacs.008. Without a known `message_name`, it was unless banks are both parties.
