@@ -39,9 +39,17 @@ pub enum ReturnFault {
     /// The original may be voidable or voided, or no payment at all.
     #[error(
         "names no payment from the counterparty that this member has verified as final; verify the \
-         advice of that payment until its finality is final"
+         advice of that payment until its finality is final, and again if that was before release 0.4.0"
     )]
     UnknownOriginal,
+    /// Like [`Self::UnknownOriginal`], or the original's id does not follow from its UETR.
+    #[error(
+        "names no payment from the counterparty that this member has verified as final; verify the \
+         advice of that payment until its finality is final. If that advice has a payment_id without \
+         the UETR, as up to release 0.3.0, expected that id, as OrgnlEndToEndId without OrgnlUETR and \
+         OrgnlMsgId, or as original_payment_id in the output of `curlew validate --output csv`"
+    )]
+    UnknownUetr,
     /// The return would probably fail too, and two failures would name the original's receiver.
     #[error("names a payment that has failed a rule, in its first audit or its latest re-audit")]
     FailedOriginal,

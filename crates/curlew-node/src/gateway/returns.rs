@@ -11,7 +11,7 @@ use curlew_crypto::{Digest, Keystore};
 use curlew_gateway::SealedTransaction;
 use curlew_http::{BackendError, NewPayment, ReturnFault};
 use curlew_messages::codec;
-use curlew_rules::{MemberId, Outcome, UNKNOWN_NUMBER_SUFFIX, hash_payment_id};
+use curlew_rules::{MemberId, Outcome, UNKNOWN_NUMBER_SUFFIX, hash_payment_id, is_uetr_id};
 
 use super::advices::read_reaudits;
 use super::backend::Backend;
@@ -80,6 +80,7 @@ pub(super) async fn check_returns(
     let check = |id: &str, original: Result<Option<Original>, BackendError>| {
         let (position, outcome) = original?.ok_or(match id {
             _ if id.ends_with(UNKNOWN_NUMBER_SUFFIX) => ReturnFault::AmbiguousOriginal,
+            _ if is_uetr_id(id) => ReturnFault::UnknownUetr,
             _ => ReturnFault::UnknownOriginal,
         })?;
         let latest = [reaudits[&position].counterparty_limit, reaudits[&position].sanctions];

@@ -289,3 +289,16 @@ fn return_without_a_uetr_is_never_linked_to_another_transaction_with_its_end_to_
     let advice = cluster.run_command("advice create r.xml --payment-id return:m01:M-1/E//4");
     assert_eq!(advice.expect_json()["payment"]["original_payment_id"], "M-1/E//4");
 }
+
+/// Release 0.3.0 gave a transaction with a UETR the id `MsgId/EndToEndId`, and a sender's own program still may.
+#[test]
+fn refused_return_of_an_original_with_another_id_than_its_uetr_names_a_remedy_that_works() {
+    let cluster = start_cluster("");
+    write_payments(&cluster, "p.csv", &["M-1/E,m01,m02,C1,9"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    deliver_advices(&cluster, "p.csv", "k").expect_success();
+    let uetr = "<OrgnlUETR>174c245f-2682-4291-ad67-2a41e530cd21</OrgnlUETR>";
+    submit_pacs004(&cluster, &(format_references("M-1", "E") + uetr))
+        .expect_error(&["release 0.3.0", "as OrgnlEndToEndId without OrgnlUETR and OrgnlMsgId"]);
+    submit_pacs004(&cluster, "<OrgnlEndToEndId>M-1/E</OrgnlEndToEndId>").expect_success();
+}
