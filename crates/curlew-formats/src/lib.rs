@@ -35,4 +35,5 @@ pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, MatchAssumption, SanctionsList,
     read_exemptions, read_sanctions,
 };
+pub use source::check_charset;
 pub use table::escape_spreadsheet_text;

@@ -193,6 +193,28 @@ fn get_alphabet_index(character: char) -> Option<usize> {
     is_letter.then(|| STARTS.partition_point(|&start| start <= character))
 }
 
+/// Checks that `bytes`, which a request labels with `charset`, are read in that encoding. Either the label or
+/// the XML declaration may be stale, and a name in the wrong encoding matches no list, so neither prevails.
+pub fn check_charset(bytes: &[u8], charset: &str) -> Result<(), InputError> {
+    let Some(expected) = Encoding::for_label(charset.as_bytes()) else {
+        return Err(InputError::new("the charset is unknown, expected one such as UTF-8"));
+    };
+    let prefix = &bytes[..bytes.len().min(PREFIX_BYTES as usize)];
+    let actual = find_declared_encoding(prefix).unwrap_or(UTF_8);
+    let is_ascii = Encoding::ascii_valid_up_to(bytes) == bytes.len()
+        && [expected, actual].iter().all(|it| it.is_ascii_compatible());
+    // A byte order mark takes precedence (RFC 7303, section 3.2).
+    if actual == expected || is_ascii || Encoding::for_bom(bytes).is_some() {
+        return Ok(());
+    }
+    Err(InputError::new(format!(
+        "the charset is {}, expected {} for this body; name its true encoding in both the charset and the XML \
+         declaration, or send UTF-8",
+        expected.name(),
+        actual.name()
+    )))
+}
+
 /// Returns the encoding that the XML declaration in `raw_prefix` names, unless the text is Unicode.
 fn find_declared_encoding(raw_prefix: &[u8]) -> Option<&'static Encoding> {
     if Encoding::for_bom(raw_prefix).is_some() {

@@ -7,6 +7,7 @@ use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use curlew_api::{JSON, MAX_BODY_BYTES, ProblemKind, XML};
 use http_body_util::{BodyExt, Limited};
+use mime::Mime;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Limits;
@@ -29,6 +30,8 @@ pub(crate) struct JsonBody {
 /// A body that is ISO 20022 messages in any encoding. It counts toward the same limit.
 pub(crate) struct XmlBody {
     pub bytes: Vec<u8>,
+    /// The `charset` parameter of the content type.
+    pub charset: Option<String>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -63,8 +66,9 @@ impl BodyReader {
             let detail = format!("expected `Content-Type: {JSON}`, or `{XML}` for ISO 20022");
             return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
         }
+        let charset = parse_charset(&request);
         let (bytes, _permit) = self.read_bytes(request).await?;
-        Ok(PaymentBody::Xml(XmlBody { bytes, _permit }))
+        Ok(PaymentBody::Xml(XmlBody { bytes, charset: charset?, _permit }))
     }
 
     async fn read_bytes(&self, request: Request) -> Result<ReservedBytes, ApiError> {
@@ -114,6 +118,14 @@ impl BodyReader {
         }
         self.memory.reserve_units((new_length - old_length) as u32)
     }
+}
+
+fn parse_charset(request: &Request) -> Result<Option<String>, ApiError> {
+    let value = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let media_type = value.unwrap_or_default().parse::<Mime>().map_err(|error| {
+        ApiError::new(ProblemKind::UnsupportedMediaType, format!("Content-Type: {error}"))
+    })?;
+    Ok(media_type.get_param(mime::CHARSET).map(|charset| charset.to_string()))
 }
 
 fn has_content_type(request: &Request, media_type: &str) -> bool {

@@ -1,7 +1,7 @@
 //! The payments of a body of ISO 20022 messages, as the reader of payment files gives them.
 
 use curlew_api::{MAX_PAYMENT_COUNT, MAX_TRANSACTION_BYTES, PaymentRecord, Problem, ProblemKind};
-use curlew_formats::{InputError, PaymentOptions, read_payment_messages};
+use curlew_formats::{InputError, PaymentOptions, check_charset, read_payment_messages};
 
 use crate::ApiConfig;
 use crate::body::{PaymentBody, XmlBody};
@@ -16,6 +16,10 @@ pub(crate) fn parse_messages(
     config: &ApiConfig,
     body: &XmlBody,
 ) -> Result<Vec<Transaction>, ApiError> {
+    if let Some(charset) = &body.charset {
+        check_charset(&body.bytes, charset)
+            .map_err(|error| ApiError::new(ProblemKind::UnsupportedMediaType, error.to_string()))?;
+    }
     let options = PaymentOptions { member_codes: config.member_codes.clone() };
     let mut reader = read_payment_messages(&body.bytes[..], options, MAX_TRANSACTION_BYTES)?;
     let mut transactions = Vec::new();

@@ -78,6 +78,43 @@ async fn every_saved_form_of_a_message_is_the_same_payment() {
 }
 
 #[tokio::test]
+async fn charset_that_contradicts_the_body_is_refused() {
+    let (fixture, text) = (start_deciding_fixture().await, format_message(&["Stilt"]));
+    let declare = |encoding| format!("<?xml version='1.0' encoding='{encoding}'?>{text}");
+    let encode_latin1 = |text: &str| Vec::from_iter(text.chars().map(|it| it as u8));
+    let latin1 = encode_latin1(&declare("ISO-8859-1"));
+    for (parameter, body) in [
+        ("charset=windows-1251", latin1.clone()),
+        ("a=b; Charset=\"WINDOWS-1251\"", latin1.clone()),
+        ("charset = windows-1251", latin1.clone()),
+        ("charset=UTF-8", latin1.clone()),
+        ("charset=ISO-8859-1", encode_latin1(&text)),
+        ("charset=ISO-8859-1", text.clone().into()),
+        ("charset=UTF-7", text.replace('ü', "+APw-").into()),
+        ("charset=ISO-2022-JP", text.replace('ü', "u").into()),
+    ] {
+        for target in ["/v1/payments", "/v1/payments/check", "/v1/advice"] {
+            let media_type = format!("application/xml; {parameter}");
+            let response = post_body(&fixture, target, &media_type, body.clone()).await;
+            assert_eq!(response.status(), 415, "{target} {parameter}");
+        }
+    }
+    assert_eq!(fixture.backend.lock_state().request_lengths, [0; 0]);
+    let utf16 = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_be_bytes).collect();
+    for (parameter, body) in [
+        ("charset=latin1", latin1),
+        ("charset=\"utf-8\"", declare("UTF-8").into()),
+        ("charset=utf-8;", declare("ISO-8859-1").into()),
+        ("charset=UTF-16", utf16),
+        ("charset=ISO-8859-1", text.replace('ü', "&#252;").into()),
+    ] {
+        let media_type = format!("text/xml;{parameter}");
+        let response = post_body(&fixture, "/v1/payments", &media_type, body).await;
+        assert_eq!(response.status(), 200, "{parameter}");
+    }
+}
+
+#[tokio::test]
 async fn invalid_body_names_its_cause_and_queues_nothing() {
     let (fixture, text) = (Fixture::start().await, format_message(&["Stilt"; 2]));
     let long_text = format_message(&["Stilt"; 2000]);
