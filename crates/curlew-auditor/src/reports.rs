@@ -19,7 +19,9 @@ const MAX_REPORT_ITEM_COUNT: usize = 512;
 impl Auditor {
     pub(crate) fn send_heartbeats(&mut self, now_ms: u64) {
         if now_ms >= self.heartbeat_due_ms {
-            self.heartbeat_due_ms = now_ms + get_heartbeat_interval_ms(&self.network);
+            // With aligned clocks, one wake-up of a ledger node serves many auditors.
+            let interval_ms = get_heartbeat_interval_ms(&self.network);
+            self.heartbeat_due_ms = (now_ms + 1).next_multiple_of(interval_ms);
             if self.is_disk_stalled(now_ms) {
                 return;
             }

@@ -79,7 +79,7 @@ pub use self::tags::{TaggedPayment, derive_id_tag};
 use self::verdict_durability::{DurabilityContext, VerdictDurability};
 
 /// How often retransmissions and the follower's timers are checked.
-const TICK_INTERVAL_MS: u64 = 100;
+pub const TICK_INTERVAL_MS: u64 = 100;
 
 /// What the gateway waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -317,7 +317,7 @@ impl Gateway {
     }
 
     fn handle_tick(&mut self, now @ Now { time_ms: now_ms, .. }: Now) -> Result<(), GatewayError> {
-        self.timers.set(Timer::Tick, now_ms + TICK_INTERVAL_MS);
+        self.timers.set(Timer::Tick, (now_ms + 1).next_multiple_of(TICK_INTERVAL_MS));
         self.durability_context().advance_unrecorded_verdicts(now)?;
         if !self.ledger.follower.is_synchronized(now_ms) {
             self.ledger.activity.suspend_measurement();

@@ -246,6 +246,14 @@ impl Clock {
         Self { start: Instant::now(), start_unix_ms }
     }
 
+    /// Starts a clock whose multiples of `interval_ms` are the wall clock's, so it first reads up to that much.
+    /// The periodic work of its state machine then shares wake-ups with that of other tasks and processes.
+    pub(crate) fn start_aligned(interval_ms: u64) -> Self {
+        let (now, unix_time) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let start_unix_ms = unix_time.as_millis() as u64 / interval_ms * interval_ms;
+        Self { start: now - (unix_time - Duration::from_millis(start_unix_ms)), start_unix_ms }
+    }
+
     pub(crate) fn now_ms(self) -> u64 {
         self.start.elapsed().as_millis() as u64
     }
@@ -264,6 +272,12 @@ impl Clock {
     pub(crate) async fn sleep_until(self, time_ms: u64) {
         tokio::time::sleep_until(self.start + Duration::from_millis(time_ms)).await;
     }
+}
+
+/// Sleeps until the wall clock's next multiple of `interval`, so that periodic tasks share their wake-ups.
+pub(crate) async fn wait_for_tick(interval: Duration) {
+    let interval_ms = interval.as_millis() as u64;
+    Clock::start_aligned(interval_ms).sleep_until(interval_ms).await;
 }
 
 /// Completes once the process has had a SIGTERM or SIGINT since the first call.
@@ -296,6 +310,15 @@ mod tests {
             let ticks_ms = [first_ms, clock.get_next_tick_ms(first_ms, 250)];
             assert_eq!(ticks_ms.map(|tick_ms| start_unix_ms + tick_ms), [1250, 1500]);
         }
+    }
+
+    #[test]
+    fn aligned_clock_has_its_ticks_at_its_own_multiples() {
+        let clock = Clock::start_aligned(250);
+        assert_eq!(
+            [0, 249, 250].map(|now_ms| clock.get_next_tick_ms(now_ms, 250)),
+            [250, 250, 500]
+        );
     }
 
     #[test]

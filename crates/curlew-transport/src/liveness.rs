@@ -3,7 +3,7 @@
 //! A side that received message bytes answers within three ticks, with a heartbeat if it has nothing
 //! else to send. Heartbeats are not answered, so an idle connection needs no timer.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::Instant;
 
@@ -24,7 +24,9 @@ pub(crate) struct TickSchedule {
 
 impl TickSchedule {
     pub(crate) fn start() -> Self {
-        Self { origin: Instant::now() }
+        // With the wall clock's phase, the heartbeats of several peers arrive together.
+        let phase = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % TICK.as_micros();
+        Self { origin: Instant::now() - Duration::from_micros(phase as u64) }
     }
 
     pub(crate) fn get_next_tick(self) -> Instant {

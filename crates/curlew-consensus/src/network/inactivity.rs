@@ -10,8 +10,9 @@ use std::time::Duration;
 use bytes::BufMut;
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
 
-/// Every peer sends something this often.
-pub const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Every peer sends something this often, besides its probes.
+pub const PING_INTERVAL: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most bytes in one write, to which the runtime's timeout applies.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -66,7 +67,7 @@ impl<L: Listener> Listener for WithTimeout<L> {
         let result = self.0.accept().await;
         if result.is_err() {
             // The library calls again at once, which spins while no file descriptor is free.
-            tokio::time::sleep(PING_INTERVAL).await;
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
         let (address, sink, stream) = result?;
         Ok((address, WithTimeout(sink), WithTimeout(stream)))

@@ -9,6 +9,7 @@ use anyhow::Context;
 use curlew_auditor::{Auditor, DiskCheck, log_corruption};
 use curlew_crypto::Secret;
 use curlew_messages::NodeId;
+use curlew_messages::liveness::get_heartbeat_interval_ms;
 use curlew_relay::Router;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
@@ -78,7 +79,7 @@ async fn drive_auditor(
     let counter_store = start_counter_store(&config.node.data_directory, endpoint.clone(), None)?;
     let mut counters = AdviceCounters::new(counter_store);
     let mut unchecked_disk = Some(DataDirectory::new(&config.node, Role::Auditor));
-    let clock = Clock::start();
+    let clock = Clock::start_aligned(get_heartbeat_interval_ms(&identity.network));
     loop {
         tokio::select! {
             Some(first) = events.recv() => {

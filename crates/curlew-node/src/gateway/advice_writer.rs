@@ -105,7 +105,7 @@ async fn send_counters(
     driver: &DriverHandle,
     sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
-    let (clock, mut last_count) = (Clock::start(), 0);
+    let (clock, mut last_count) = (Clock::start_aligned(COUNTER_INTERVAL_MS), 0);
     let ticks = stream::unfold(0, move |due_ms| async move {
         clock.sleep_until(due_ms).await;
         // The query starts before the counter exists, so a receipt for that has a height of the query.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_follower::recency::Recency;
 use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput};
+use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput, TICK_INTERVAL_MS};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_relay::Router;
@@ -130,7 +130,7 @@ impl Driver {
         let driver = Self {
             roster,
             gateway,
-            clock: Clock::start(),
+            clock: Clock::start_aligned(TICK_INTERVAL_MS),
             clients: Clients::default(),
             ledger: Arc::new(ledger),
             hooks,

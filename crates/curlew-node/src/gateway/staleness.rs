@@ -17,6 +17,7 @@ use tracing::debug;
 
 use super::backend::Backend;
 use crate::monitoring::Sample;
+use crate::process::wait_for_tick;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A long backlog is slow to scan, so the scans get one part in this many of the time.
@@ -79,7 +80,7 @@ pub(super) async fn observe_positions(backend: Backend) {
             let time_ms = if is_current { query_ms } else { backend.staleness.now_ms() };
             backend.staleness.positions.lock().record_position(time_ms, end, is_current);
         }
-        sleep(UPDATE_INTERVAL / 2).await;
+        wait_for_tick(UPDATE_INTERVAL / 2).await;
     }
 }
 

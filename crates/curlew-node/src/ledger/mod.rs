@@ -51,9 +51,11 @@ use crate::config::{LedgerConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::{Monitor, NodeStatus, Sample};
-use crate::process::{Clock, Identity, configure_event_loop, run_on_thread, wait_for_shutdown};
+use crate::process::{
+    Clock, Identity, configure_event_loop, run_on_thread, wait_for_shutdown, wait_for_tick,
+};
 
-const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 // Every valid roster must be a valid consensus configuration.
 const _: () = assert!(MAX_FIRM_COUNT <= curlew_consensus::MAX_NODE_COUNT);
@@ -235,7 +237,7 @@ async fn report_status(
             ),
         ];
         monitor.refresh(clock.now_ms(), || NodeStatus { readiness, samples });
-        tokio::time::sleep(STATUS_INTERVAL).await;
+        wait_for_tick(STATUS_INTERVAL).await;
     }
 }
 

@@ -22,7 +22,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::{error, info, warn};
 
-const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
+use crate::process::wait_for_tick;
+
+const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 /// Every file is checked this often, besides at the start and whenever it is served.
 const SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 
@@ -87,7 +89,7 @@ impl PolicyFiles {
                         failed_versions.insert(version);
                     }
                 }
-                tokio::time::sleep(REPAIR_INTERVAL).await;
+                wait_for_tick(REPAIR_INTERVAL).await;
             }
             let latest_version = self.state.lock().latest_version;
             for version in 1..=latest_version {

@@ -18,11 +18,13 @@ use curlew_messages::{FirmId, Network, codec};
 use futures::future::join_all;
 
 use super::host::ProcessHost;
-use crate::process::{Clock, ThreadPriority, lower_thread_priority};
+use crate::process::{Clock, ThreadPriority, lower_thread_priority, wait_for_tick};
 
 const FILES_PER_DIRECTORY: u64 = 10_000;
-/// How often the archiver, the backfill and the pruning look for work.
+/// How often the archiver looks for work, and the backfill repeats a failed download.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the backfill and the pruning look for work.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of files that are downloaded together, each from another peer.
 const DOWNLOAD_COUNT: usize = 6;
 /// The bytes of a file in one response.
@@ -137,7 +139,7 @@ pub(super) async fn run_pruning(host: Arc<ProcessHost>) {
             host.consensus.prune(height).await;
             pruned_height = height;
         }
-        tokio::time::sleep(10 * POLL_INTERVAL).await;
+        wait_for_tick(2 * CHECK_INTERVAL).await;
     }
 }
 
@@ -154,10 +156,13 @@ pub(super) async fn run_backfill(host: Arc<ProcessHost>) -> io::Result<std::conv
     let mut peer_indices: [usize; DOWNLOAD_COUNT] = std::array::from_fn(|index| index);
     loop {
         let indices = host.segments.list_missing_segments(DOWNLOAD_COUNT);
+        if indices.is_empty() {
+            wait_for_tick(CHECK_INTERVAL).await;
+            continue;
+        }
         let download = |(index, peer_index)| download_file(&host.consensus, peer_index, index);
         let files = join_all(indices.into_iter().zip(peer_indices).map(download)).await;
-        let outcomes =
-            if files.is_empty() { Vec::new() } else { insert_files(&host, files).await? };
+        let outcomes = insert_files(&host, files).await?;
         // The later files may have failed only because this one authenticates their headers.
         if let Some(first_failure) = outcomes.iter().position(|is_stored| !is_stored) {
             peer_indices[first_failure] += 1;
