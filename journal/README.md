@@ -36,6 +36,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [The tail at 20,000 payments a second](latency-tail.md)
 - [What a message costs](link-cost.md)
 - [Costs that all roles share](shared-costs.md)
+- [Votes to notarize without a sync](deferred-notarize.md)
 - [The ledger nodes' work for each block](ledger-cost.md)
 - [Where a gateway's CPU goes at 12 keys](gateway-profile.md)
 - [The cost of an idle network](idle-cost.md)

@@ -40,6 +40,9 @@ the stated rule and on the reader that recovery uses anyway.
 Two earlier pairs gave a p50 of 50 and 46 before, and 76 and 81 after, with 3 to 4 times as many runnable threads
 after. `read_at_buf` now fills the caller's buffer.
 
+One vote [may skip its sync](deferred-notarize.md). That rests on a second rule: after a replayed vote to nullify, Simplex neither proposes nor
+notarizes in that view (`voter/round.rs`, `propose_ready` and `can_construct_notarize`). `leader_that_loses_its_vote_to_notarize_proposes_no_second_block` pins it.
+
 ## Network settings: partly fixed, partly refuted
 
 They now start from `Config::recommended`, and each departure has its reason beside it. 128 handshakes a second

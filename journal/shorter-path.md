@@ -36,12 +36,7 @@ Both targets, 210 and 625 ms, were missed in these runs.
 
 ## Votes to notarize without a sync
 
-[`experiments/deferred-notarize`](../experiments/deferred-notarize) skips the sync of a vote to notarize view `v` if the node's vote to finalize `v - 1` is durable. A crash can then lose only that
-vote, so a restarted node neither proposes nor verifies in that view. It can still nullify or finalize it. Peers no longer take such a vote as evidence of an old disk.
-
-That removes 2 of the 6 syncs, from the path and from the block interval. By the trace it would save about 9 ms at a round trip of 30 ms, and 12 at 100; it was not measured.
-The tests of `curlew-consensus` pass, without the 5 that are ignored by default. It is not in the product, because it changes the safety of consensus and no test fails without the abstention.
-Such a test must kill a leader between its vote and its next sync, and restart it within the same view.
+This later entered the product; see [deferred-notarize.md](deferred-notarize.md).
 
 ## Lingers
 

@@ -132,7 +132,8 @@ impl Simulation {
     }
 
     /// A block takes four one-way delays: the proposal, the votes to notarize, the votes to finalize,
-    /// and the shares of the beacon signature. A node syncs each vote before it sends it.
+    /// and the shares of the beacon signature. Each vote waits for a sync, which a real vote to notarize
+    /// usually skips.
     fn compute_node_times(
         &mut self,
         proposer: FirmId,

@@ -24,7 +24,7 @@ use crate::committee::ValidatorSet;
 use crate::network::{EpochSender, PeerKey};
 use crate::node::Node;
 
-/// How long a certificate is held, beyond a round trip. A peer syncs twice before it votes to finalize.
+/// How long a certificate is held, beyond a round trip. A peer syncs up to twice before it votes to finalize.
 const HOLD_DURATION: Duration = Duration::from_millis(50);
 /// Further certificates are sent at once.
 const MAX_HELD_COUNT: usize = 16;

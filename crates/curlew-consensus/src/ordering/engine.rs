@@ -4,8 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use commonware_codec::Encode;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_consensus::{Epochable, Viewable};
@@ -35,8 +33,8 @@ fn get_partition(epoch: u64) -> String {
 pub struct VoteJournal {
     committee: Arc<ValidatorSet>,
     storage: JournalStorage,
-    /// This node's encoded votes.
-    pub(super) votes: Vec<Bytes>,
+    /// This node's votes.
+    pub(super) votes: Vec<Vote>,
     pub(super) finalized_view: u64,
     pub(super) highest_view: u64,
 }
@@ -46,7 +44,8 @@ impl VoteJournal {
     /// reads as an older or empty one, which the guard handles.
     pub async fn recover(node: &Node, storage: JournalStorage) -> io::Result<Self> {
         let committee = node.get_committee();
-        let artifacts = storage.recover_partition(&get_partition(committee.epoch)).await;
+        let partition = get_partition(committee.epoch);
+        let artifacts = storage.recover_votes(&partition, &committee.scheme).await;
         let mut journal = Self {
             committee: committee.clone(),
             storage,
@@ -57,9 +56,9 @@ impl VoteJournal {
         for artifact in artifacts.map_err(io::Error::other)? {
             journal.highest_view = journal.highest_view.max(artifact.view().get());
             match artifact {
-                Artifact::Notarize(vote) => journal.votes.push(Vote::Notarize(vote).encode()),
-                Artifact::Nullify(vote) => journal.votes.push(Vote::Nullify(vote).encode()),
-                Artifact::Finalize(vote) => journal.votes.push(Vote::Finalize(vote).encode()),
+                Artifact::Notarize(vote) => journal.votes.push(Vote::Notarize(vote)),
+                Artifact::Nullify(vote) => journal.votes.push(Vote::Nullify(vote)),
+                Artifact::Finalize(vote) => journal.votes.push(Vote::Finalize(vote)),
                 Artifact::Finalization(finalization) => {
                     journal.finalized_view = journal.finalized_view.max(finalization.view().get());
                     progress::handle_activity(

@@ -162,8 +162,12 @@ fn find_lost_vote(committee: &ValidatorSet, journal: &VoteJournal, encoding: Byt
     let is_own = vote.epoch().get() == committee.epoch
         && committee.find_participant_index(signer.into()) == committee.own_index;
     let view = vote.view().get();
-    (is_valid && is_own && view > journal.finalized_view && !journal.votes.contains(&vote.encode()))
-        .then_some(view)
+    // Recovery replaces a vote to notarize that had no sync with one to nullify.
+    let is_recorded = journal.votes.iter().any(|own| match (own, &vote) {
+        (Vote::Nullify(own), Vote::Notarize(vote)) => own.round() == vote.round(),
+        _ => own.encode() == vote.encode(),
+    });
+    (is_valid && is_own && view > journal.finalized_view && !is_recorded).then_some(view)
 }
 
 #[cfg(test)]

@@ -1,10 +1,13 @@
-//! Storage for Simplex's journal that syncs once for each vote.
+//! Storage for Simplex's journal that syncs about once for each view.
 //!
 //! On the runtime's storage, Simplex creates, syncs and removes a file for every view, which takes
 //! eight syncs. Here its blobs are in memory, and a sync writes an image of them all whenever the
 //! blob has gained one of this node's votes. Simplex syncs before it lets a vote out of its voter,
 //! so no vote is known before it is durable. A crash loses only the certificates received since the
 //! last vote, which peers also hold.
+//!
+//! The exception is a vote to notarize the view after this node's latest durable vote to finalize. It waits
+//! for the next image, and a restarted node votes to nullify that view. See journal/deferred-notarize.md.
 
 mod memory;
 #[cfg(test)]
@@ -16,8 +19,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types;
+use commonware_consensus::simplex::types::{self, Nullify};
+use commonware_consensus::types::Round;
 use commonware_cryptography::sha256;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_runtime::tokio::Context;
@@ -49,6 +54,8 @@ struct Shared {
     memory: MemoryStorage,
     /// The register, and the image that it holds.
     disk: Mutex<(Register, Vec<u8>)>,
+    /// [`find_deferred_round`] of the votes that this process has made durable.
+    deferred_round: Mutex<Option<Round>>,
 }
 
 #[derive(Clone)]
@@ -66,14 +73,38 @@ impl JournalStorage {
         let (register, image) = Register::open(&LabeledDisk, directory)?;
         let image = image.unwrap_or_default();
         let memory = MemoryStorage::from_contents(codec::decode(&image).unwrap_or_default());
-        Ok(Self(Arc::new(Shared { context, memory, disk: Mutex::new((register, image)) })))
+        let (disk, deferred_round) = (Mutex::new((register, image)), Mutex::default());
+        Ok(Self(Arc::new(Shared { context, memory, disk, deferred_round })))
     }
 
     /// Returns the artifacts of `partition`, and removes every partition whose name sorts before it.
-    pub async fn recover_partition(
+    ///
+    /// If a crash may have lost a vote to notarize, it adds a vote to nullify that view, signed with `scheme`.
+    /// Simplex then casts no other vote in the view.
+    pub async fn recover_votes(
         &self,
         partition: &str,
+        scheme: &Scheme,
     ) -> Result<Vec<Artifact>, journal::Error> {
+        let mut artifacts = self.recover_partition(partition).await?;
+        let has_no_vote =
+            |round: &Round| !artifacts.iter().any(|it| is_vote(it) && it.view() == round.view());
+        let round = find_deferred_round(&artifacts).filter(has_no_vote);
+        if let Some(vote) = round.and_then(|it| Nullify::sign::<sha256::Digest>(scheme, it)) {
+            let (view, artifact) = (vote.view().get(), Artifact::Nullify(vote));
+            let context = self.create_context("recovery", self.clone());
+            let journal = variable::Journal::init(context, configure_journal(partition)).await?;
+            journal.append(view, &artifact).await?.0.sync(view).await?;
+            artifacts.push(artifact);
+        }
+        Ok(artifacts)
+    }
+
+    fn create_context<S>(&self, label: &'static str, extension: S) -> MonotonicContext<S> {
+        MonotonicContext { inner: self.0.context.child(label), clock: PacedClock::new(), extension }
+    }
+
+    async fn recover_partition(&self, partition: &str) -> Result<Vec<Artifact>, journal::Error> {
         self.0.memory.remove_partitions_before(partition);
         self.read_artifacts(self.0.memory.clone(), partition).await
     }
@@ -83,8 +114,7 @@ impl JournalStorage {
         storage: MemoryStorage,
         partition: &str,
     ) -> Result<Vec<Artifact>, journal::Error> {
-        let inner = self.0.context.child("reader");
-        let context = MonotonicContext { inner, clock: PacedClock::new(), extension: storage };
+        let context = self.create_context("reader", storage);
         let journal = variable::Journal::init(context, configure_journal(partition)).await?;
         let mut replay =
             journal.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
@@ -107,6 +137,19 @@ impl JournalStorage {
         }
         Ok(())
     }
+}
+
+fn is_vote(artifact: &Artifact) -> bool {
+    matches!(artifact, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
+}
+
+/// Returns the round whose vote to notarize needs no sync once `artifacts` are durable.
+fn find_deferred_round(artifacts: &[Artifact]) -> Option<Round> {
+    let get_next_round = |artifact: &Artifact| match artifact {
+        Artifact::Finalize(vote) => Some(Round::new(vote.round().epoch(), vote.view().next())),
+        _ => None,
+    };
+    artifacts.iter().filter_map(get_next_round).max()
 }
 
 fn configure_journal(partition: &str) -> variable::Config<usize> {
@@ -144,15 +187,12 @@ impl Storage for JournalStorage {
 }
 
 impl JournalBlob {
-    /// Returns how many votes a restart would find in this blob, or `None` if it is unreadable.
-    async fn count_votes(&self) -> Option<usize> {
+    /// Returns the votes that a restart would find in this blob, or `None` if it is unreadable.
+    async fn read_votes(&self) -> Option<Vec<Artifact>> {
         // The reader truncates what it takes for a torn write, so it gets a copy.
         let copy = MemoryStorage::from_contents(vec![(self.key.clone(), self.content.to_vec())]);
         let artifacts = self.storage.read_artifacts(copy, &self.key.0).await.ok()?;
-        let is_vote = |it: &&Artifact| {
-            matches!(it, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
-        };
-        Some(artifacts.iter().filter(is_vote).count())
+        Some(artifacts.into_iter().filter(is_vote).collect())
     }
 }
 
@@ -192,11 +232,18 @@ impl Blob for JournalBlob {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        let vote_count = self.count_votes().await;
-        if vote_count != Some(self.saved_vote_count.load(Ordering::Relaxed)) {
+        let (votes, deferred_round) = (self.read_votes().await, &self.storage.0.deferred_round);
+        let vote_count = votes.as_ref().map(Vec::len);
+        let is_deferred = matches!(
+            votes.as_deref(),
+            Some([Artifact::Notarize(vote)]) if Some(vote.round()) == *deferred_round.lock()
+        );
+        if !is_deferred && vote_count != Some(self.saved_vote_count.load(Ordering::Relaxed)) {
             let storage = self.storage.clone();
             run_blocking(move || storage.save_image()).await?;
             self.saved_vote_count.store(vote_count.unwrap_or(0), Ordering::Relaxed);
+            let mut latest = deferred_round.lock();
+            *latest = find_deferred_round(&votes.unwrap_or_default()).max(*latest);
         }
         Ok(())
     }

@@ -119,7 +119,9 @@ pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: A
 fn record_vote(node: &Node, committee: &ValidatorSet, participant: usize, vote: Vote) {
     if let Some(peer_index) = committee.find_participant_index(participant) {
         let mut votes = node.progress.peer_votes.lock();
-        let get_round = |vote: &Vote| (vote.epoch(), vote.view());
+        // A journal can rightly lack a vote to notarize, so another vote of the view is better evidence.
+        let get_round =
+            |vote: &Vote| (vote.epoch(), vote.view(), !matches!(vote, Vote::Notarize(_)));
         if votes.get(&peer_index).is_none_or(|latest| get_round(latest) <= get_round(&vote)) {
             votes.insert(peer_index, vote);
         }

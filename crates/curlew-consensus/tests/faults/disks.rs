@@ -1,9 +1,10 @@
 //! Crashes, power loss, and disks that are empty, old or corrupt.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_consensus::Misbehavior;
 use libtest_mimic::Trial;
@@ -20,6 +21,7 @@ pub fn list_trials() -> Vec<Trial> {
         earlier_release_is_not_replayed_unless_a_quorum_lacks_later_snapshots,
         lost_disk_never_votes_in_a_view_that_it_may_have_voted_in,
         old_disk_is_detected_after_every_node_restarts,
+        leader_that_loses_its_vote_to_notarize_proposes_no_second_block,
         archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers,
         torn_and_corrupt_files_are_repaired,
         corrupt_run_that_nobody_reads_is_repaired_as_one_gap,
@@ -150,6 +152,52 @@ fn old_disk_is_detected_after_every_node_restarts() {
     backup.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     cluster.start([0, 1, 3]);
     cluster.assert_node_abstains_until_quorum_returns();
+}
+
+/// A kill can miss the time between the leader's vote and its next sync, so the test repeats until one hits it.
+fn leader_that_loses_its_vote_to_notarize_proposes_no_second_block() {
+    let mut cluster = start_all(Cluster::new(4));
+    let read_journal = |cluster: &Cluster, index| {
+        let paths = list_files(&cluster.get_data_directory(index).join("journal"));
+        BTreeSet::from_iter(paths.into_iter().map(|path| fs::read(path).unwrap()))
+    };
+    // Leaders rotate in the order of their consensus keys.
+    let mut leaders = [0, 1, 2, 3];
+    leaders.sort_by_key(|&index| cluster.specifications[index].to_peer().consensus_key);
+    for _ in 0..50 {
+        cluster.commit_entries(0, 2);
+        cluster.wait_until_ready(0..4);
+        let last = cluster.history.last().unwrap().clone();
+        while leaders[3] != usize::from(last.proposer) {
+            leaders.rotate_left(1);
+        }
+        let [leader, observer, absent @ ..] = leaders;
+        cluster.kill(absent);
+        let journal = read_journal(&cluster, leader);
+        cluster.submit_entry(leader);
+        // The observer stores a proposal once it has the leader's vote.
+        let deadline = Instant::now() + OBSERVATION_TIME;
+        let mut has_vote = false;
+        while !has_vote && Instant::now() < deadline {
+            has_vote = cluster.get_status(observer).stored_height == Some(last.height + 1);
+        }
+        cluster.kill([leader]);
+        let is_vote_lost = has_vote
+            && cluster.get_status(observer).height == last.height
+            && read_journal(&cluster, leader) == journal;
+        cluster.start([leader, absent[0]]);
+        if !is_vote_lost {
+            cluster.start([absent[1]]);
+            cluster.wait_until_ready(0..4);
+            continue;
+        }
+        // The ledger needs both restarted nodes.
+        cluster.commit_entries(observer, 2);
+        cluster.assert_no_equivocation();
+        assert!(!cluster.read_log(leader).contains("the disk lacks a vote"));
+        return;
+    }
+    panic!("no kill preceded the leader's next sync");
 }
 
 fn archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers() {

@@ -120,6 +120,7 @@ pub struct NodeStatus {
     pub is_behind: bool,
     pub epoch: u64,
     pub height: u64,
+    pub stored_height: Option<u64>,
     pub is_archive_complete: bool,
     pub beacon_key: Option<BeaconKeyCertificate>,
 }
@@ -278,6 +279,7 @@ async fn serve_commands(handle: Handle) {
                     is_behind: status.is_behind,
                     epoch: status.epoch,
                     height: status.height,
+                    stored_height: handle.get_stored_height(),
                     is_archive_complete: status.is_archive_complete,
                     beacon_key: handle.get_beacon_key(),
                 })
