@@ -134,6 +134,11 @@ impl Simulation {
         self.submit_due_payments(self.get_payment(index).payment.member, 0);
     }
 
+    /// Cancels the resubmission of the payment at `index` that a crash of its gateway may have caused.
+    pub fn cancel_resubmission(&mut self, index: usize) {
+        self.client.payments[index].is_due = false;
+    }
+
     /// Returns the sender.
     fn add_payment(&mut self, record: PaymentRecord, resubmission_count: usize) -> MemberId {
         let payment = record.to_payment(&self.fixture.members).expect("the payment is valid");

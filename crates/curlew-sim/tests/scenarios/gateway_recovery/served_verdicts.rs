@@ -122,6 +122,8 @@ fn restarted_gateway_withholds_a_served_verdict_until_a_holder_returns_its_votes
     let (payment, served) = serve_unrecorded_verdict(&mut simulation);
     let crash = simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
     restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Empty);
+    // It would get `unknown`, which the history's checker counts as a regression.
+    simulation.cancel_resubmission(payment);
     disconnect_auditors_from_ledger(&mut simulation);
     simulation.run_for(40_000);
     deliver_all_frames(&mut simulation);
