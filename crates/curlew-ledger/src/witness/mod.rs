@@ -57,9 +57,6 @@ struct WitnessedBatch {
     verifications: Verifications,
     /// When the witness learned of the batch.
     start_ms: u64,
-    /// When the seats that are still unverified become late. It is set while a transaction is stored
-    /// and has no receipt.
-    late_ms: Option<u64>,
     /// Whether a seat has been late, so that complete transactions no longer wait for the others.
     has_late_seat: bool,
     times: ReportTimes,
@@ -115,6 +112,9 @@ pub struct Witness {
     view: Arc<LedgerView>,
     /// The batches of `view`.
     batches: BTreeMap<u64, WitnessedBatch>,
+    /// For each of those with a stored transaction that has no receipt, when its unverified seats become late,
+    /// and its group. Every input scans this, and `batches` would be much slower.
+    late_times: BTreeMap<u64, (u64, GroupKey)>,
     reports: ReportBuffer,
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
     early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
@@ -148,6 +148,7 @@ impl Witness {
                 unsettled: BTreeMap::new(),
             }),
             batches: BTreeMap::new(),
+            late_times: BTreeMap::new(),
             reports: ReportBuffer::default(),
             early_entries: BTreeMap::new(),
             early_deposits: BTreeMap::new(),
@@ -165,11 +166,11 @@ impl Witness {
     /// Handles the ledger's state after a block. Views may be skipped.
     pub fn handle_view(&mut self, now_ms: u64, view: Arc<LedgerView>) {
         self.remove_decided_batches(now_ms, &view);
+        self.late_times.retain(|batch, _| view.batches.contains_key(batch));
         for (&batch, undecided) in &view.batches {
             let witnessed = self.batches.entry(batch).or_insert_with(|| WitnessedBatch {
                 verifications: Verifications::new(undecided.assignment.clone(), undecided.admitted),
                 start_ms: now_ms,
-                late_ms: None,
                 has_late_seat: false,
                 times: ReportTimes::default(),
                 submission_due_ms: 0,
@@ -295,8 +296,8 @@ impl Witness {
             return;
         };
         let group_key = witnessed.get_group_key();
-        let WitnessedBatch { verifications, start_ms, late_ms, has_late_seat, times, .. } =
-            witnessed;
+        let WitnessedBatch { verifications, start_ms, has_late_seat, times, .. } = witnessed;
+        let mut late_ms = self.late_times.remove(&batch).map(|(due_ms, _)| due_ms);
         let incomplete = undecided.admitted - verifications.get_accepted();
         let waiting = (verifications.get_stored() & incomplete) - undecided.accepted;
         let is_late = late_ms.take_if(|due_ms| now_ms >= *due_ms).is_some();
@@ -308,10 +309,11 @@ impl Witness {
         }
         let is_at_rest = incomplete.is_empty() || *has_late_seat && waiting.is_empty();
         if is_at_rest {
-            *late_ms = None;
+            late_ms = None;
         } else if !verifications.get_stored().is_empty() {
             late_ms.get_or_insert(now_ms + self.seat_wait.get_duration_ms(now_ms - *start_ms));
         }
+        self.late_times.extend(late_ms.map(|it| (batch, (it, (*start_ms, *has_late_seat)))));
         if (is_at_rest || is_late)
             && undecided.witnesses.contains(&self.firm)
             && undecided.seals.is_none()
@@ -330,9 +332,7 @@ impl Witness {
     /// Makes the receipts due, unless other batches of their blocks lack only their last reports. Each
     /// write costs a sync, and causes a round of answers and votes.
     fn release_receipts(&mut self, now_ms: u64) {
-        let is_complete = |key| {
-            !self.batches.values().any(|it| it.late_ms.is_some() && it.get_group_key() == key)
-        };
+        let is_complete = |key| self.late_times.values().all(|&(_, other)| other != key);
         let UnsyncedOutput { due_times, is_due, .. } = &mut self.unwritten;
         if due_times.iter().any(|(&key, &due_ms)| now_ms >= due_ms || is_complete(key)) {
             due_times.clear();
@@ -375,9 +375,8 @@ impl Witness {
     pub fn handle_timeout(&mut self, now_ms: u64) {
         let entries = self.reports.take_due_entries(now_ms);
         self.handle_entries(now_ms, entries);
-        let is_due =
-            |witnessed: &WitnessedBatch| witnessed.late_ms.is_some_and(|due_ms| now_ms >= due_ms);
-        let due: Vec<_> = self.batches.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect();
+        let due = self.late_times.iter().filter(|(_, (due_ms, _))| now_ms >= *due_ms);
+        let due = Vec::from_iter(due.map(|(&batch, _)| batch));
         due.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
         let UnsyncedOutput { confirmation_due_ms, is_due, .. } = &mut self.unwritten;
         *is_due |= confirmation_due_ms.take_if(|due_ms| now_ms >= *due_ms).is_some();
@@ -386,7 +385,7 @@ impl Witness {
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<u64> {
-        let late_times = self.batches.values().filter_map(|witnessed| witnessed.late_ms);
+        let late_times = self.late_times.values().map(|&(due_ms, _)| due_ms);
         let UnsyncedOutput { due_times, confirmation_due_ms, .. } = &self.unwritten;
         let linger_times = due_times.values().copied().chain(*confirmation_due_ms);
         late_times.chain(linger_times).chain(self.reports.get_due_time()).min()

@@ -5,7 +5,7 @@
 //! The votes come from the holders' reports or, in a ledger stall, from a gateway. Before the ledger nodes
 //! change, a witness stops its receipts, and seals each batch in which the ledger has all that it confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::Digest;
 use curlew_messages::entry::{Entry, EntryBody};
@@ -42,8 +42,6 @@ struct VoteCount {
     verdicts: Outcomes,
     /// The proof root and the policy version of `verdicts`.
     subject: Option<(Digest, u64)>,
-    /// Whether the next receipt lacks only further votes.
-    is_incomplete: bool,
     /// The time and the height from which the stored votes are submitted, whichever is first.
     relay_due: (u64, u64),
     /// Whether a gateway has sent an invalid signature. The batch then gets no further check.
@@ -83,6 +81,8 @@ impl VoteCount {
 pub(super) struct VoteReceipts {
     /// By first position.
     counts: BTreeMap<u64, VoteCount>,
+    /// Those whose next receipt lacks only further votes.
+    incomplete_batches: BTreeSet<u64>,
     schedule: RelaySchedule,
     seal_due_ms: u64,
 }
@@ -125,7 +125,7 @@ impl Witness {
         }
         batches.into_iter().for_each(|batch| self.store_counted_votes(now_ms, batch));
         if self.unwritten.confirmation_due_ms.is_some()
-            && !self.vote_receipts.counts.values().any(|count| count.is_incomplete)
+            && self.vote_receipts.incomplete_batches.is_empty()
         {
             self.unwritten.is_due = true;
         }
@@ -141,11 +141,13 @@ impl Witness {
         };
         let count = self.vote_receipts.counts.entry(batch).or_default();
         let decided = count.verdicts.indices();
-        count.is_incomplete = !(expected - decided - unsettled.finished).is_empty();
+        if !(expected - decided - unsettled.finished).is_empty() {
+            self.vote_receipts.incomplete_batches.insert(batch);
+            return;
+        }
+        self.vote_receipts.incomplete_batches.remove(&batch);
         let stored = self.obligations.get_verdict_votes(batch);
-        if count.is_incomplete
-            || (decided - stored.map(|it| it.indices).unwrap_or_default()).is_empty()
-        {
+        if (decided - stored.map(|it| it.indices).unwrap_or_default()).is_empty() {
             return;
         }
         if stored.is_none() {
@@ -202,7 +204,8 @@ impl Witness {
 
     /// Submits the stored votes that the ledger is late with, and the seals that an epoch waits for.
     pub(super) fn advance_vote_receipts(&mut self, now_ms: u64) {
-        let VoteReceipts { counts, schedule, .. } = &mut self.vote_receipts;
+        let VoteReceipts { counts, incomplete_batches, schedule, .. } = &mut self.vote_receipts;
+        incomplete_batches.retain(|batch| self.view.unsettled.contains_key(batch));
         counts.retain(|batch, _| self.view.unsettled.contains_key(batch));
         let votes = self.view.unsettled.iter().filter_map(|(&batch, unsettled)| {
             let stored = self.obligations.get_verdict_votes(batch)?;
