@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
-use curlew_messages::IndexSet;
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::{ACCEPTANCE_QUORUM, IndexSet};
 
-/// The longest that a report waits for the others of its lane.
-const MAX_WAIT_MS: u64 = 3;
+/// The longest that a report waits for the others of its lane, while it can have no effect without them.
+const MAX_WAIT_MS: u64 = 100;
+/// The same once a transaction has 4 votes, or 6 verified seats.
+const EFFECTIVE_WAIT_MS: u64 = 3;
 /// The most reports that wait.
 const MAX_REPORT_COUNT: usize = 64;
 
@@ -52,6 +54,8 @@ pub(super) struct ReportBuffer {
     /// By the first position of each unsettled batch.
     counts: BTreeMap<u64, Box<ReportCounts>>,
     entries: Vec<ReceivedEntry>,
+    /// When `entries` stop waiting.
+    due_ms: Option<u64>,
 }
 
 impl ReportBuffer {
@@ -63,25 +67,35 @@ impl ReportBuffer {
 
     /// Adds a report, and appends those that need wait no longer to `output`.
     pub(super) fn add_entry(&mut self, received: ReceivedEntry, output: &mut Vec<ReceivedEntry>) {
-        match self.count_report(&received.0.body) {
-            Progress::Surplus => output.push(received),
-            progress => {
-                self.entries.push(received);
-                if progress != Progress::Incomplete || self.entries.len() == MAX_REPORT_COUNT {
-                    output.append(&mut self.entries);
-                }
-            }
+        let (progress, wait_ms) = self.count_report(&received.0.body);
+        if progress == Progress::Surplus {
+            return output.push(received);
+        }
+        self.entries.push(received);
+        let due_ms = self.entries[0].2 + wait_ms;
+        self.due_ms = Some(self.due_ms.map_or(due_ms, |it| it.min(due_ms)));
+        if progress != Progress::Incomplete || self.entries.len() == MAX_REPORT_COUNT {
+            self.due_ms = None;
+            output.append(&mut self.entries);
         }
     }
 
-    fn count_report(&mut self, body: &EntryBody) -> Progress {
-        let mut progress = Progress::Surplus;
+    /// Returns the progress of a report, and how long it lets the oldest report wait.
+    fn count_report(&mut self, body: &EntryBody) -> (Progress, u64) {
+        let (mut progress, mut wait_ms) = (Progress::Surplus, MAX_WAIT_MS);
         let mut count = |batch: u64, indices: IndexSet, is_vote: bool| {
-            progress = progress.max(match self.counts.get_mut(&batch) {
-                Some(counts) if is_vote => count_indices(indices, &mut counts.votes),
-                Some(counts) => count_indices(indices, &mut counts.verifications),
-                None => Progress::Unknown,
-            });
+            let Some(counts) = self.counts.get_mut(&batch) else {
+                progress = Progress::Unknown;
+                return;
+            };
+            let (levels, effective_count): (&mut [_], _) = match is_vote {
+                true => (&mut counts.votes, THRESHOLD),
+                false => (&mut counts.verifications, ACCEPTANCE_QUORUM),
+            };
+            progress = progress.max(count_indices(indices, levels));
+            if !(indices & levels[effective_count - 1]).is_empty() {
+                wait_ms = EFFECTIVE_WAIT_MS;
+            }
         };
         match body {
             EntryBody::Report(report) => {
@@ -96,19 +110,17 @@ impl ReportBuffer {
             }
             _ => {}
         }
-        progress
+        (progress, wait_ms)
     }
 
     pub(super) fn get_due_time(&self) -> Option<u64> {
-        self.entries.first().map(|(.., received_ms)| received_ms + MAX_WAIT_MS)
+        self.due_ms
     }
 
     /// Returns all reports once the oldest has waited long enough.
     pub(super) fn take_due_entries(&mut self, now_ms: u64) -> Vec<ReceivedEntry> {
-        match self.get_due_time() {
-            Some(due_ms) if now_ms >= due_ms => std::mem::take(&mut self.entries),
-            _ => Vec::new(),
-        }
+        let due_ms = self.due_ms.take_if(|due_ms| now_ms >= *due_ms);
+        due_ms.map(|_| std::mem::take(&mut self.entries)).unwrap_or_default()
     }
 }
 
@@ -165,6 +177,19 @@ mod tests {
             assert_eq!(add_report(buffer, BATCH, &[1], is_vote), required_count + 1);
             assert_eq!(add_report(buffer, BATCH + 1, &[1], is_vote), 1);
             assert_eq!(buffer.get_due_time(), None);
+        }
+    }
+
+    #[test]
+    fn wait_shortens_once_a_report_can_have_an_effect() {
+        for (is_vote, effective_count) in [(false, ACCEPTANCE_QUORUM), (true, THRESHOLD)] {
+            let buffer = &mut create_buffer();
+            for count in 1..=effective_count {
+                assert_eq!(add_report(buffer, BATCH, &[0, count], is_vote), 0);
+                let expected_ms =
+                    if count < effective_count { MAX_WAIT_MS } else { EFFECTIVE_WAIT_MS };
+                assert_eq!(buffer.get_due_time(), Some(100 + expected_ms));
+            }
         }
     }
 
