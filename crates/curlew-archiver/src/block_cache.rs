@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use curlew_crypto::SignedDigest;
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{Batch, BlockResult, Event};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
@@ -46,10 +45,10 @@ impl DecodedBlock {
             batches.extend(ordered.map(Arc::new));
         }
         let others = (0..).zip(&entries).filter(|(index, _)| !submissions.contains(index));
-        let (mut reports, claims): (Vec<_>, Vec<_>) =
-            others.filter_map(|(_, bytes)| decode_report(network, bytes)).unzip();
-        let mut validities = SignedDigest::verify_all_cached(&claims).into_iter();
-        reports.retain(|_| validities.next() == Some(true));
+        let decoded = Vec::from_iter(others.filter_map(|(_, it)| Some((decode_report(it)?, it))));
+        let validities = Entry::verify_all(network, decoded.iter().map(|(entry, it)| (entry, *it)));
+        let valid = decoded.into_iter().zip(validities).filter(|&(_, is_valid)| is_valid);
+        let reports = valid.filter_map(|((entry, _), _)| EntryVotes::from_entry(entry)).collect();
         Ok(Self { batches, reports })
     }
 
@@ -78,19 +77,13 @@ impl DecodedBlock {
     }
 }
 
-/// Returns the votes in the entry `bytes` with their unverified claim, if it has any.
-fn decode_report(network: &Network, bytes: &[u8]) -> Option<(EntryVotes, SignedDigest)> {
+/// Decodes the entry `bytes` if it has votes.
+fn decode_report(bytes: &[u8]) -> Option<Entry> {
     let has_vote = |entry: &Entry| match &entry.body {
         EntryBody::Report(report) => !report.votes.is_empty(),
         body => matches!(body, EntryBody::RelayedVote(_)),
     };
-    let entry = codec::decode(bytes).ok().filter(has_vote)?;
-    let claim = entry.to_claim(network)?;
-    match entry.body {
-        EntryBody::Report(report) => Some((EntryVotes::Report(report, entry.signature), claim)),
-        EntryBody::RelayedVote(signed) => Some((EntryVotes::Relayed(signed), claim)),
-        _ => None,
-    }
+    codec::decode(bytes).ok().filter(has_vote)
 }
 
 /// The blocks of the next segment, and the parts of earlier ones that concern unsettled batches. A hit

@@ -11,6 +11,7 @@ use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Signature, THRESHOLD};
 use curlew_messages::certificate::HolderSignature;
 use curlew_messages::codec::Stored;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::report::{Report, SeatSet, SignedVote, SignedVotes, Vote};
 use curlew_messages::segment::{Endorsement, EndorsementRequest, RowVerdict, SettledBatch};
 use curlew_messages::{AuditorId, Committee, IndexSet, Network};
@@ -155,6 +156,14 @@ pub(crate) enum EntryVotes {
 }
 
 impl EntryVotes {
+    pub(crate) fn from_entry(Entry { body, signature }: Entry) -> Option<Self> {
+        match body {
+            EntryBody::Report(report) => Some(Self::Report(report, signature)),
+            EntryBody::RelayedVote(signed) => Some(Self::Relayed(signed)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn votes(&self) -> &[Vote] {
         match self {
             Self::Report(report, _) => &report.votes,

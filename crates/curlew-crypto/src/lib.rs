@@ -28,3 +28,4 @@ pub use keystore::{Keystore, KeystoreError, Secret, SoftwareKeystore};
 pub use prg::{IndexedPrg, expand_key};
 pub use seat::{COMMITTEE_SIZE, Seat, SeatError, THRESHOLD};
 pub use signature::{InvalidSignature, PublicKey, Signature, SignedDigest};
+pub use signature_cache::CachedValidity;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{Secret, SignedDigest};
+use crate::{Digest, PublicKey, Secret, SignedDigest};
 
 /// A slot has 16 bytes. A claim is lost to one of the next 1,000 with a probability of 1.5%.
 const SLOT_COUNT: usize = 1 << 16;
@@ -28,23 +28,51 @@ impl ClaimCache {
         Self { key: Secret::generate(), slots }
     }
 
-    /// Returns the slot and the tag of `claim`.
-    fn locate_claim(&self, claim: &SignedDigest) -> (&[AtomicU64; 2], [u64; 2]) {
-        let SignedDigest { public_key, digest, signature } = claim;
+    /// Returns the slot and the tag of a signature of `public_key` that `context` and `content` determine.
+    fn locate_signature(
+        &self,
+        domain: Domain,
+        public_key: &PublicKey,
+        context: &Digest,
+        content: &[u8],
+    ) -> CachedValidity<'_> {
         let mut hasher = blake3::Hasher::new_keyed(self.key.expose());
-        let hash = hasher.update(&public_key.0).update(&digest.0).update(&signature.0).finalize();
-        let [index, low, high, _]: [u64; 4] = bytemuck::cast(*hash.as_bytes());
-        (&self.slots[index as usize % self.slots.len()], [low, high])
+        hasher.update(content).update(&public_key.0).update(&context.0).update(&[domain as u8]);
+        let [index, low, high, _]: [u64; 4] = bytemuck::cast(*hasher.finalize().as_bytes());
+        CachedValidity { slot: &self.slots[index as usize % self.slots.len()], tag: [low, high] }
     }
 
-    fn contains_claim(&self, claim: &SignedDigest) -> bool {
-        let (slot, tag) = self.locate_claim(claim);
-        slot.each_ref().map(|word| word.load(Relaxed)) == tag
+    fn locate_claim(&self, claim: &SignedDigest) -> CachedValidity<'_> {
+        self.locate_signature(Domain::Claim, &claim.public_key, &claim.digest, &claim.signature.0)
+    }
+}
+
+enum Domain {
+    Claim,
+    Encoding,
+}
+
+/// What the cache knows about one signature.
+pub struct CachedValidity<'a> {
+    slot: &'a [AtomicU64; 2],
+    tag: [u64; 2],
+}
+
+impl CachedValidity<'_> {
+    /// Looks a signed message up without deriving its claim, which `public_key`, `context` and the public
+    /// `encoding` must determine.
+    pub fn from_encoding(public_key: &PublicKey, context: &Digest, encoding: &[u8]) -> Self {
+        VALID_CLAIMS.locate_signature(Domain::Encoding, public_key, context, encoding)
     }
 
-    fn insert_claim(&self, claim: &SignedDigest) {
-        let (slot, tag) = self.locate_claim(claim);
-        slot.iter().zip(tag).for_each(|(word, value)| word.store(value, Relaxed));
+    /// Whether the signature was recently marked as valid.
+    pub fn is_valid(&self) -> bool {
+        self.slot.each_ref().map(|word| word.load(Relaxed)) == self.tag
+    }
+
+    /// Records that the signature is valid.
+    pub fn mark_valid(&self) {
+        self.slot.iter().zip(self.tag).for_each(|(word, value)| word.store(value, Relaxed));
     }
 }
 
@@ -52,16 +80,14 @@ impl SignedDigest {
     /// Like [`Self::verify_all`], and skips the `claims` that a recent call has found valid. Its
     /// duration shows which those are, so the claims must be public.
     pub fn verify_all_cached(claims: &[Self]) -> Vec<bool> {
-        let mut validities =
-            Vec::from_iter(claims.iter().map(|it| VALID_CLAIMS.contains_claim(it)));
-        let misses = claims.iter().zip(&mut validities).filter(|(_, is_cached)| !**is_cached);
-        let (misses, results): (Vec<Self>, Vec<_>) = misses.unzip();
-        for ((is_valid, claim), result) in
-            Self::verify_all(&misses).into_iter().zip(misses).zip(results)
-        {
-            *result = is_valid;
+        let cached = Vec::from_iter(claims.iter().map(|it| VALID_CLAIMS.locate_claim(it)));
+        let mut validities = Vec::from_iter(cached.iter().map(CachedValidity::is_valid));
+        let indices = Vec::from_iter((0..claims.len()).filter(|&index| !validities[index]));
+        let misses = Vec::from_iter(indices.iter().map(|&index| claims[index]));
+        for (index, is_valid) in indices.into_iter().zip(Self::verify_all(&misses)) {
+            validities[index] = is_valid;
             if is_valid {
-                VALID_CLAIMS.insert_claim(&claim);
+                cached[index].mark_valid();
             }
         }
         validities
@@ -71,7 +97,7 @@ impl SignedDigest {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Digest, PublicKey, Signature};
+    use crate::Signature;
 
     #[test]
     fn slot_matches_only_the_claim_that_was_inserted_last() {
@@ -82,10 +108,14 @@ mod tests {
         };
         let claims = [[0, 0, 0], [1, 0, 0], [0, 1, 0], [0, 0, 1]].map(create_claim);
         let cache = ClaimCache::new(1);
-        assert!(!cache.contains_claim(&claims[0]));
+        assert!(!cache.locate_claim(&claims[0]).is_valid());
         for inserted in &claims {
-            cache.insert_claim(inserted);
-            assert!(claims.iter().all(|it| cache.contains_claim(it) == (it == inserted)));
+            cache.locate_claim(inserted).mark_valid();
+            assert!(claims.iter().all(|it| cache.locate_claim(it).is_valid() == (it == inserted)));
+            let SignedDigest { public_key, digest, signature } = inserted;
+            let encoded =
+                cache.locate_signature(Domain::Encoding, public_key, digest, &signature.0);
+            assert!(!encoded.is_valid());
         }
     }
 }

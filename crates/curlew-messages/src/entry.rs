@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
-use curlew_crypto::{Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest};
+use curlew_crypto::{
+    CachedValidity, Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest,
+};
 use curlew_derive::Tagged;
 use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
@@ -353,13 +355,43 @@ impl Entry {
             let is_current = network.is_current(entry.body.author())
                 || entry.body.is_evidence()
                 || matches!(entry.body, EntryBody::RelayedVote(_));
-            Some((entry.to_claim(network).filter(|_| is_current)?, entry.body))
+            is_current.then_some(entry)
         };
         let decoded: Vec<_> = entries.iter().map(decode).collect();
-        let claims: Vec<_> = decoded.iter().flatten().map(|(claim, _)| *claim).collect();
-        let mut validities = SignedDigest::verify_all_cached(&claims).into_iter();
-        let mut keep_valid = |(_, body)| validities.next()?.then_some(body);
+        let pairs =
+            decoded.iter().zip(entries).filter_map(|(it, bytes)| Some((it.as_ref()?, bytes)));
+        let mut validities = Self::verify_all(network, pairs).into_iter();
+        let mut keep_valid = |entry: Self| validities.next()?.then_some(entry.body);
         decoded.into_iter().map(|entry| entry.and_then(&mut keep_valid)).collect()
+    }
+
+    /// Returns whether each of `entries`, which come with their encodings, passes [`Self::verify`]. A report's
+    /// digest needs a Merkle tree, so one that the process has recently verified is recognized by its encoding.
+    pub fn verify_all<'a>(
+        network: &Network,
+        entries: impl Iterator<Item = (&'a Self, &'a Bytes)>,
+    ) -> Vec<bool> {
+        let (mut validities, mut misses, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (entry, bytes)) in entries.enumerate() {
+            let is_report = matches!(entry.body, EntryBody::Report(_));
+            let public_key =
+                is_report.then(|| network.get_public_key(entry.body.author())).flatten();
+            let cached =
+                public_key.map(|it| CachedValidity::from_encoding(&it, &network.id(), bytes));
+            validities.push(cached.as_ref().is_some_and(CachedValidity::is_valid));
+            if !validities[index]
+                && let Some(claim) = entry.to_claim(network)
+            {
+                misses.push((index, cached));
+                claims.push(claim);
+            }
+        }
+        let results = misses.into_iter().zip(SignedDigest::verify_all_cached(&claims));
+        for ((index, cached), _) in results.filter(|&(_, is_valid)| is_valid) {
+            validities[index] = true;
+            cached.inspect(CachedValidity::mark_valid);
+        }
+        validities
     }
 
     /// Returns what the signature must cover, or `None` if the author is unknown.

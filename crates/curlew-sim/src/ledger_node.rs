@@ -131,7 +131,7 @@ impl Simulation {
 mod tests {
     use curlew_crypto::Digest;
     use curlew_messages::AuditorId;
-    use curlew_messages::entry::EntryBody;
+    use curlew_messages::entry::{Entry, EntryBody};
     use curlew_messages::message::Message;
     use curlew_messages::report::{Acknowledgement, Report};
     use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
@@ -157,6 +157,22 @@ mod tests {
             witnessed_count += simulation.run_server(firm, None, &input).witness_entries.len();
         }
         assert_eq!(witnessed_count, 1024, "a mempool admits 1024 entries of one client");
+    }
+
+    #[test]
+    fn verified_report_validates_no_other_encoding_and_no_other_network() {
+        let [own, other] = [7, 8].map(|count| crate::Fixture::new(&Config::new(0, count)));
+        let (disk_counter, acknowledgements, votes) = Default::default();
+        let report =
+            Report { auditor: AuditorId(0), height: 1, disk_counter, acknowledgements, votes };
+        let valid = own.sign_entry(EntryBody::Report(report));
+        let mut forged = valid.to_vec();
+        forged[valid.len() - 40] ^= 1;
+        let entries = [forged.into(), valid];
+        for (fixture, is_own) in [(&own, true), (&own, true), (&other, false), (&other, false)] {
+            let bodies = Entry::authenticate_all(&fixture.network, &entries);
+            assert_eq!(Vec::from_iter(bodies.iter().map(Option::is_some)), [false, is_own]);
+        }
     }
 
     #[test]

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_crypto::{Keystore, SignedDigest};
+use curlew_crypto::Keystore;
 use curlew_messages::answer_key::{KeyDeposit, KeyRelease};
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::DecodeError;
@@ -225,7 +225,7 @@ impl Witness {
         if entries.is_empty() {
             return;
         }
-        let (mut unverified, mut claims) = (Vec::new(), Vec::new());
+        let mut unverified = Vec::new();
         for (entry, bytes, received_ms) in entries {
             let author = entry.body.author();
             let is_needed =
@@ -238,16 +238,15 @@ impl Witness {
                 let queue = self.early_entries.entry(author).or_default();
                 queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
                 queue.push_back((entry, bytes));
-            } else if (is_needed && self.obligations.has_capacity(author, bytes.len())
+            } else if is_needed && self.obligations.has_capacity(author, bytes.len())
                 || matches!(&entry.body, EntryBody::Report(report)
-                    if report.votes.iter().any(|vote| self.is_vote_needed(report.auditor, vote))))
-                && let Some(claim) = entry.to_claim(&self.view.network)
+                    if report.votes.iter().any(|vote| self.is_vote_needed(report.auditor, vote)))
             {
                 unverified.push((entry, bytes, received_ms));
-                claims.push(claim);
             }
         }
-        let validities = SignedDigest::verify_all_cached(&claims);
+        let pairs = unverified.iter().map(|(entry, bytes, _)| (entry, bytes));
+        let validities = Entry::verify_all(&self.view.network, pairs);
         let valid = unverified.into_iter().zip(validities).filter(|(_, is_valid)| *is_valid);
         for ((entry, bytes, received_ms), _) in valid {
             // An earlier one of `entries` may have used up the author's capacity.
