@@ -263,19 +263,25 @@ fn payments_are_refused_if_the_uplink_cannot_send_one_in_time() {
 
 #[test]
 fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
-    let durations_ms = [None, Some(1000)].map(|configured_rate| {
+    let measure_burst = |configured_rate: Option<_>, idle_ms| {
         let mut simulation = start_with_uplink(1000.0, 100, 1);
         configured_rate.inspect(|&rate| simulation.set_uplink_rate(GATEWAY, rate));
-        simulation.run_for(20_000);
+        simulation.run_for(idle_ms);
         let payments = simulation.submit_payments(MEMBER, 500, 0);
         let duration_ms = wait_for_verdicts(&mut simulation, &payments);
         assert_eq!(count_refused_attempts(&simulation), 0);
         assert_clean(simulation);
         duration_ms
+    };
+    // The gain depends on the burst's phase within the idle ledger's block interval.
+    let gains_ms = [20_000, 20_250, 20_500, 20_750].map(|idle_ms| {
+        let [default_ms, configured_ms] = [None, Some(1000)].map(|it| measure_burst(it, idle_ms));
+        // One round takes 10 one-way delays, the wait for a block and the sending.
+        assert!(configured_ms <= 950.min(default_ms), "{configured_ms} ms, {default_ms} ms");
+        default_ms - configured_ms
     });
-    // One round takes 10 one-way delays, the wait for a block and the sending. A further ordering takes 5,
-    // during which the first batch is sent.
-    assert!(durations_ms[1] <= 950 && durations_ms[1] + 200 <= durations_ms[0], "{durations_ms:?}");
+    // A further ordering takes 5, during which the first batch is sent.
+    assert!(gains_ms.iter().sum::<u64>() >= 200 * gains_ms.len() as u64, "{gains_ms:?}");
 }
 
 #[test]
