@@ -72,6 +72,25 @@ impl Extension {
         (u128::from(self.imaginary.0) << 64 | u128::from(self.real.0)).to_le_bytes()
     }
 
+    /// Appends [`Self::to_bytes`] of each of `elements` to `output`.
+    #[inline]
+    pub fn append_bytes(elements: &[Self], output: &mut Vec<u8>) {
+        match cfg!(target_endian = "little") {
+            true => output.extend_from_slice(bytemuck::cast_slice(elements)),
+            false => output.extend(elements.iter().flat_map(|element| element.to_bytes())),
+        }
+    }
+
+    /// Erases secret `elements`, many times faster than `Zeroize`, which writes one word at a time.
+    #[inline]
+    pub fn erase_all(elements: &mut [Self]) {
+        // With AVX-512, `memset` on the dangling pointer of an empty vector takes a microcode assist.
+        if !elements.is_empty() {
+            elements.fill(Self::ZERO);
+            zeroize::optimization_barrier(elements);
+        }
+    }
+
     /// Decodes [`Self::to_bytes`], or returns `None` if a word is not below the modulus.
     pub fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
         let value = u128::from_le_bytes(bytes);

@@ -23,6 +23,17 @@ pub(super) type Seats = ArrayVec<(Seat, AuditorId), COMMITTEE_SIZE>;
 /// The four old holders that deal a row. The first also sends its [`Description`].
 pub(super) type Dealers = [(Seat, AuditorId); THRESHOLD];
 
+/// Sorts with a network of 16 comparisons (Knuth, section 5.3.4). The keys of a row are random, so a sort with
+/// branches would mispredict half of them.
+#[inline(always)]
+pub(super) fn sort_keys(keys: &mut [u64; COMMITTEE_SIZE]) {
+    const LOW: [usize; 16] = [0, 2, 4, 0, 1, 3, 0, 2, 3, 1, 4, 2, 4, 1, 3, 5];
+    const HIGH: [usize; 16] = [6, 3, 5, 2, 4, 6, 1, 5, 4, 2, 6, 3, 5, 2, 4, 6];
+    for (low, high) in LOW.into_iter().zip(HIGH) {
+        (keys[low], keys[high]) = (keys[low].min(keys[high]), keys[low].max(keys[high]));
+    }
+}
+
 /// What a new holder must know about a row.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Description {
@@ -144,7 +155,7 @@ impl<'a> Assignment<'a> {
                 holders.push((seat, auditor));
             }
         }
-        ranks.sort_unstable();
+        sort_keys(&mut ranks);
         let dealers = (holders.len() >= THRESHOLD)
             .then(|| std::array::from_fn(|index| holders[ranks[index] as usize & 7]))?;
         Some((holders, dealers))
@@ -211,6 +222,21 @@ impl<'a> Assignment<'a> {
             // A draw takes a small part of the time of a row.
             true => map_chunks_in_parallel(positions, 16 * THREAD_ROW_COUNT, list_seats).concat(),
             false => Vec::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A network that sorts all sequences of zeros and ones sorts every sequence.
+    #[test]
+    fn network_sorts_all_binary_keys() {
+        for bits in 0..1 << COMMITTEE_SIZE {
+            let mut keys = std::array::from_fn(|index| bits >> index & 1);
+            sort_keys(&mut keys);
+            assert!(keys.is_sorted(), "{bits:b}");
         }
     }
 }

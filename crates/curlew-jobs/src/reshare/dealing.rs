@@ -15,7 +15,6 @@ use curlew_crypto::{
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Plan;
 use curlew_messages::{Committee, codec};
-use zeroize::Zeroizing;
 
 use super::assignment::{Assignment, Description, FINGERPRINT_BYTES, OldRow};
 use super::stream::{Readers, Writers};
@@ -161,8 +160,14 @@ fn deal_part(
 
 /// The values of random cubics at the points 0 to 7, each point's after the previous one's.
 pub(super) struct Sharing {
-    words: Zeroizing<Vec<Element>>,
+    words: Vec<Element>,
     word_count: usize,
+}
+
+impl Drop for Sharing {
+    fn drop(&mut self) {
+        Extension::erase_all(Extension::from_words_mut(&mut self.words));
+    }
 }
 
 impl Sharing {
@@ -175,7 +180,7 @@ impl Sharing {
 
     fn allocate(element_count: usize) -> Self {
         let word_count = 2 * element_count;
-        let words = Zeroizing::new(vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count]);
+        let words = vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count];
         Self { words, word_count }
     }
 

@@ -127,11 +127,7 @@ impl<const N: usize> Writers<N> {
         );
         write_varint(&mut writer.bytes, length as u64);
         writer.bytes.extend_from_slice(prefix);
-        let start = writer.bytes.len();
-        writer.bytes.resize(start + ELEMENT_BYTES * elements.len(), 0);
-        for (bytes, element) in writer.bytes[start..].as_chunks_mut().0.iter_mut().zip(elements) {
-            *bytes = element.to_bytes();
-        }
+        Extension::append_bytes(elements, &mut writer.bytes);
     }
 
     /// Sends the joined messages of `parts`. The positions of each part follow those of the previous one.

@@ -10,6 +10,8 @@
 //! the parity checks of the remaining seats. A sum is a random combination, over all rows, of that
 //! polynomial at a random point for the old seats, minus the same for the new ones.
 
+use std::hint::select_unpredictable;
+
 use arrayvec::ArrayVec;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::vector::run_with_bmi2;
@@ -18,7 +20,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
 
 use super::SUM_ROUND;
-use super::assignment::{Assignment, Seats};
+use super::assignment::{Assignment, Seats, sort_keys};
 use super::stream::decode_elements;
 use super::values::Part;
 use crate::job::Job;
@@ -142,12 +144,14 @@ impl Firms {
         seats: &Seats,
         skipped: Option<AuditorId>,
     ) -> Option<ArrayVec<(usize, SeatMask), COMMITTEE_SIZE>> {
-        let mut firms = ArrayVec::new();
-        for &(seat, holder) in seats.iter().filter(|&&(_, holder)| Some(holder) != skipped) {
-            firms.push((self.get_number(holder)?, 1 << seat.index()));
+        let mut keys = [u64::MAX; COMMITTEE_SIZE];
+        for (key, &(seat, holder)) in keys.iter_mut().zip(seats) {
+            let number = (self.get_number(holder)? << COMMITTEE_SIZE | 1 << seat.index()) as u64;
+            *key = select_unpredictable(Some(holder) == skipped, u64::MAX, number);
         }
-        firms.sort_unstable();
-        Some(firms)
+        sort_keys(&mut keys);
+        let keys = keys.into_iter().take_while(|&key| key < u64::MAX).map(|key| key as usize);
+        Some(keys.map(|key| (key >> COMMITTEE_SIZE, key & ALL_SEATS)).collect())
     }
 }
 

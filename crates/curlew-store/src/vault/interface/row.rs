@@ -12,7 +12,6 @@ use curlew_proof::RetainedShare;
 use curlew_proof::authenticator::TaggedVector;
 use curlew_rules::{MAX_SCREENING_KEY_COUNT, MemberId, Outcome, PublicTerms};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroize;
 
 use crate::StoredShares;
 
@@ -102,8 +101,8 @@ pub struct Row {
 
 impl Drop for Row {
     fn drop(&mut self) {
-        Extension::as_words_mut(&mut self.record).zeroize();
-        Extension::as_words_mut(&mut self.flow).zeroize();
+        Extension::erase_all(&mut self.record);
+        Extension::erase_all(&mut self.flow);
     }
 }
 
