@@ -150,7 +150,7 @@ fn print_cost() {
     let list_ids = |member, height| {
         Vec::from_iter((0..16_000u64).map(|it| height << 20 | it << 1 | u64::from(member)))
     };
-    let (history, files) = (build_histories(512, list_ids).remove(511), Arc::default());
+    let (history, files) = (build_histories(574, list_ids).remove(573), Arc::default());
     let (index, mut nanoseconds) = (open_index(&files), [0; LEVEL_COUNT]);
     loop {
         let (start, counts) = (std::time::Instant::now(), index.progress.read().file_counts);
@@ -160,5 +160,10 @@ fn print_cost() {
         let level = (0..LEVEL_COUNT).find(|&it| index.progress.read().file_counts[it] > counts[it]);
         nanoseconds[level.unwrap()] += start.elapsed().as_nanos();
     }
-    println!("ns for each payment, by level: {:?}", nanoseconds.map(|it| it / (512 * 32_000)));
+    println!("ns for each payment, by level: {:?}", nanoseconds.map(|it| it / (574 * 32_000)));
+    // The 575 spans are 1077 in octal, so a lookup reads 15 files.
+    let start = std::time::Instant::now();
+    let query = SubjectQuery { height: 574, subjects: (0..1000).map(create_tag).collect() };
+    assert_eq!(index.find_chunks(&history, MemberId(0), &query), Some(vec![]));
+    println!("ns for each subject and file: {}", start.elapsed().as_nanos() / (1000 * 15));
 }
