@@ -167,13 +167,16 @@ impl LocalCluster {
         });
         command.args([node.role.as_str(), "run", "--config"]).arg(node.config_file());
         command.current_dir(&node.directory);
-        if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
-            // The busiest gateway needs at most an eighth of a machine that all nodes share.
-            let processor_count = std::thread::available_parallelism()?.get();
-            command.env(THREAD_COUNT_VARIABLE, processor_count.div_ceil(8).to_string());
-        }
         command.env(ROUND_TRIP_VARIABLE, self.read_round_trip_ms()?.to_string());
-        let spawn = || node.pid_file().spawn_process(command, &node.log_file());
+        let spawn = || {
+            if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
+                // The busiest gateway needs at most an eighth of a machine that all nodes share. A pinned
+                // auditor has one processor here, on which further threads would only add their heaps.
+                let processor_count = std::thread::available_parallelism()?.get();
+                command.env(THREAD_COUNT_VARIABLE, processor_count.div_ceil(8).to_string());
+            }
+            node.pid_file().spawn_process(command, &node.log_file())
+        };
         let auditors = || self.nodes.iter().filter(|node| node.role == Role::Auditor);
         match auditors().position(|auditor| auditor.name == node.name) {
             Some(index) => spawn_pinned(index, auditors().count(), spawn)?,
