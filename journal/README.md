@@ -86,6 +86,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Segments and pruning](segments.md)
 - [Bounded recounts of holders](holder-recounts.md)
 - [Ten years of history](long-history.md)
+- [An empty gateway that admits payments at once](skipped-log.md)
 - [An empty node after the firms have rotated their keys (D41)](empty-node-after-key-rotations.md)
 
 ## Shares and resharing

@@ -43,3 +43,17 @@ The same host refreshed without payments under fixed windows. Its stolen time ag
 | 6 × 10,240 | 63,500 | 196 | 181 |
 | 8 × 5,120 | 86,100 | 190 | 69 |
 | 12 × 2,560 | 64,800 | 243 | 240 |
+
+## The CPU of a row
+
+A profile showed no function above 2% except the kernel's zeroing of new pages, at 15%. Two changes were measured on a busy machine, by the auditors' CPU time
+in two consecutive refreshes of a small history after a start. The three builds alternated 3 times. The figures are µs for a row.
+
+| build | auditors, first refresh | second | job threads in user mode, first | second | an auditor's memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| before | 297, 260, 294 | 202, 154, 194 | 79, 64, 72 | 83, 78, 87 | 205 to 231 |
+| one compute thread for a pinned auditor | 196, 206, 250 | 149, 136, 157 | 69, 72, 80 | 71, 80, 86 | 157 to 162 |
+| and a sorting network, block copies and block erasure | 184, 186, 145 | 135, 132, 151 | 62, 65, 73 | 66, 72, 78 | 155 to 158 |
+
+The first change helps only a local cluster, whose auditors had 4 threads and heaps on one processor. The second saves about 7 µs anywhere. I had blamed the bytes
+for the main threads' time, but encryption was under 1% of the profile; scheduling and blocks were most of it.
