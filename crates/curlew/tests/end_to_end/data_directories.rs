@@ -9,7 +9,7 @@ use curlew::cluster::{LocalCluster, Node, Topology};
 use curlew_crypto::SoftwareKeystore;
 use curlew_faults::disk::{clear_directory, copy_directory, list_files};
 use curlew_messages::maintenance::TOTALS_START;
-use curlew_store::{RowStatus, inspect_vault};
+use curlew_store::{RowStatus, inspect_intake, inspect_vault};
 use rustix::process::Signal;
 
 use crate::harness::{BackgroundProcess, EXECUTABLE, Execution, TestCluster, wait_until};
@@ -324,8 +324,10 @@ fn refused_start_on_half_of_an_earlier_store_loses_no_payment() {
         cluster.generate_payments("payments.csv", PAYMENT_COUNT, "");
         cluster.run_command("submit payments.csv --wait").expect_success();
         if name == "shares/intake" {
-            wait_until("the vaults have the payments", || {
-                nodes.iter().all(|it| count_vault_rows(it) == PAYMENT_COUNT).then_some(())
+            // A batch that is still in the intake log would be inserted again.
+            wait_until("only the vaults have the payments", || {
+                let is_archived = |it| count_vault_rows(it) == PAYMENT_COUNT && !has_open_batch(it);
+                nodes.iter().all(is_archived).then_some(())
             });
         }
         nodes.iter().for_each(|node| node.pid_file().send_signal(Signal::KILL).unwrap());
@@ -345,6 +347,12 @@ fn refused_start_on_half_of_an_earlier_store_loses_no_payment() {
         });
         wait_for_holders(&cluster);
     }
+}
+
+fn has_open_batch(auditor: &Node) -> bool {
+    let keystore = SoftwareKeystore::open(&auditor.directory.join("node.key")).unwrap();
+    let (directory, mut has_item) = (auditor.data_directory().join("shares"), false);
+    inspect_intake(directory, &keystore, |_, _| has_item = true).is_err() || has_item
 }
 
 fn count_vault_rows(auditor: &Node) -> usize {
