@@ -141,3 +141,21 @@ The slowest machine was that of the busiest member's gateway, with a p99 of 576 
 ## Commit 510d02e2
 
 On the same 21 machines: does the window that opens on delivery end the cold start, what is the worst second when firms fail, do shorter blocks help where cores are spare, and does a paced refresh leave the tail alone?
+
+Each row is one run of 20 s at 20,000/s on a new network, after a warm-up of 7 s. The median machine lost at most 1% of its time, and the worst 12 to 43%. No verdict was wrong or missing.
+A further run of 510d02e2 has no result, because the script stopped its network too early.
+
+| build and load | p50, ms | p99, ms | worst second's p99 | p99 of the warm-up | cores |
+| --- | --- | --- | --- | --- | --- |
+| 3c16ebf2 | 291 | 443 | 639 | 1,266 | 24.6 |
+| 510d02e2 | 281 | 364 | 410 | 942 | 24.3 |
+| blocks of 30 ms, growth 1 ms | 268, 284 | 371, 397 | 438, 496 | 1,070, 3,342* | 24.7, 26.0 |
+| `uplink_megabits_per_second = 2000` | 296 | 1,086* | 1,352* | 672 | 24.4 |
+| 3 firms are killed | 360 | 798 | 1,098 | 1,059 | |
+| one firm is killed, and one runs 20% of the time | 303 | 451 | 586 | 1,041 | |
+| a paced refresh, which moved 10,900 rows a second | 294 | 635 | 758 | 1,082 | 27.8 |
+
+\* The machine of the busiest member's gateway lost over 25% of its time. That one thread serves 27% of the payments, and nothing can route around it.
+
+Shorter blocks gain nothing clear. `audit_evaluation` had a p99 of 80 ms on every machine, against 35 to 43 before the answer key for each batch.
+Without payments, a refresh of 540,000 rows took 15.7 s, perhaps beside the rest of the paced one.
