@@ -1,7 +1,7 @@
 # The pace of resharing beside payments
 
-Beside a refresh, the payments' p99 was [2 to 5 times as high](resharing-sums.md#measurements). The target is 1.25 times. **Jobs are now paced, but no
-run on a quiet machine has shown that target.**
+Beside a refresh, the payments' p99 was [2 to 5 times as high](resharing-sums.md#measurements). The target is 1.25 times. **Jobs are now paced, and the
+target is missed: the one run on quiet machines gave 1.7 times.**
 
 A full job has 88,000 rows at 60 auditors. Each auditor computes for about 180 ms and sends and receives 7.7 MB on its main thread, and each ledger node
 spends about 17 ms in its executor on the commit. All of them do so at the same moment. These figures are computed from the profile.
@@ -19,6 +19,10 @@ spends about 17 ms in its executor on the commit. All of them do so at the same 
 One setting, two ledger times and one position came. The ledger ends the pacing 5 s after the last payment.
 
 ## Measurements
+
+[On 21 machines](where-the-time-goes.md), at 20,000 payments a second and the default rate, the p99 was 635 ms against 364, and the p50 294 against 281. That refresh moved
+121,363 rows in 11.1 s. The history was under a minute old, so I infer that its rows still had flows, which count as 9 shares each: the rate allows 126,700 such rows.
+No lower rate was tried there, and no history without flows.
 
 One run of 12 s for each row, on 32 cores that all 112 processes shared, with 1.4 million rows and an emulated 30 ms. The host withheld up to 60% of the
 processors' time, most of all in the runs without a refresh, so **the latencies do not compare**. The runs show that the rate follows the setting until the machine is full.
