@@ -69,8 +69,8 @@ One build had a switch for each of 34 defences of voids and returns, in the ledg
 | the signature and the batch of a certificate's `void_window_ended` | a scenario that forges `final` |
 | a voided payment makes no report `stale` | a scenario |
 | the refusal of a certificate from within the window, by a gateway without its block. A voided payment then got a valid receipt. | an end-to-end test |
-| the wait for recency before a receipt says `voidable` | Untested. Its removal only delays the news of a void. |
-| the readiness check of a void's step; the finality of a statement's parts in the index | Untested: neither the void scenarios nor 12 seeds notice. |
+| the wait for recency before a receipt says `voidable` | an end-to-end test with a cut link |
+| the readiness check of a void's step; the finality of a statement's parts in the index | scenarios |
 
 Two planted leaks, an immediate recency query in the check of a return and in the verification of a voided payment's advice, passed two versions of the traffic tests.
 Those compared the kinds of frames, and an idle gateway sends that kind too. `receiver_traffic.rs` now repeats each request 12 times and compares counts with an uninvolved

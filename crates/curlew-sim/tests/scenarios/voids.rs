@@ -2,6 +2,7 @@
 
 use curlew_api::{Finality, PaymentState, RefusalReason, Verdict, Wait};
 use curlew_crypto::Digest;
+use curlew_gateway::{Rejection, Request};
 use curlew_ledger::BlockInput;
 use curlew_messages::block::Event;
 use curlew_messages::certificate::CertificateError;
@@ -18,6 +19,7 @@ use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::ledger::Chain;
 use crate::pruning::prune_blocks;
+use crate::statements::{complete_statement, create_statement};
 use crate::support::*;
 
 const VOIDABLE: VoidTerms = VoidTerms { void_if_failed: false, voidable: true };
@@ -212,6 +214,42 @@ fn void_ends_a_refused_id_and_the_retries_of_a_pending_one() {
     assert_eq!([pending, refused].map(|it| simulation.get_state(it)), [Some(ENDED); 2]);
     // One attempt, and one tombstone.
     assert_eq!(simulation.batches().len(), batch_count + 2);
+    assert_clean(simulation);
+}
+
+#[test]
+fn gateway_that_is_not_ready_rejects_a_void_and_keeps_nothing_of_it() {
+    let mut simulation = start_simulation(create_config(VOIDABLE, 30_000));
+    let (payment, state) = complete_amount(&mut simulation, "kept", "1.00");
+    let isolation = simulation.begin_fault(Fault::Isolation(vec![GATEWAY]));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| !it.is_gateway_ready(MEMBER)));
+    let id_tags = vec![simulation.get_payment(payment).id_tag, Tag([7; 16])];
+    let result = simulation.execute_request(GATEWAY, Request::VoidPayments(id_tags));
+    assert!(matches!(result, Err(Rejection::NotReady(_))));
+
+    let batch_count = simulation.batches().len();
+    simulation.end_fault(isolation);
+    simulation.run_for(35_000);
+    let finality = get_listed_finality(&simulation, MEMBER, state.get_position().unwrap());
+    assert_eq!(finality, Some(Finality::Final));
+    assert_eq!(simulation.batches().len(), batch_count, "the unknown id has a tombstone");
+    assert_clean(simulation);
+}
+
+#[test]
+fn part_of_a_statement_is_final_in_the_batch_of_a_voidable_payment() {
+    let mut simulation = start_simulation(create_config(BOTH_TERMS, 30_000));
+    simulation.fix_totals(create_statement(0).settlement_date);
+    let payment = submit_amount(&mut simulation, MEMBER, "voidable", "1.00");
+    complete_statement(&mut simulation, 0);
+    let position = wait_for_state(&mut simulation, payment, Wait::Verdict).get_position().unwrap();
+    simulation.run_for(1000);
+    let batch = simulation.get_index(MEMBER).get_batch(position).unwrap().unwrap();
+    assert_eq!(batch.statements.iter().count(), 4);
+    for it in batch.positions() {
+        let expected = if it == position { Finality::Voidable } else { Finality::Final };
+        assert_eq!(batch.get_state(it).get_finality(), Some(expected), "position {it}");
+    }
     assert_clean(simulation);
 }
 

@@ -1,6 +1,12 @@
 //! A bank acts on a verdict, and still passes the day's audit.
 
+use std::time::Duration;
+
+use curlew_faults::proxy::ProxyGroup;
+use curlew_node::config::GatewayConfig;
+use curlew_operator::deployment::files::{read_toml, write_json, write_toml};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::harness::disks::prune_blocks;
 use crate::harness::{TestCluster, select_columns, wait_until};
@@ -114,6 +120,50 @@ fn day_with_voided_and_timed_out_payments_passes() {
     cluster.write_file("late.csv", "member,payment_id\nm01,a\n");
     assert_eq!(run_and_select(&cluster, "void late.csv", &["finality"]), json!([["final"]]));
     assert_eq!(close_day(&cluster, [-90, 85, 5]), json!(vec![["pass", "pass"]; 3]));
+}
+
+/// Restarts the gateway `name` with a proxy to each ledger node.
+fn redirect_ledger_links(cluster: &TestCluster, runtime: &Runtime, name: &str) -> ProxyGroup {
+    cluster.run_command(&format!("cluster stop {name}")).expect_success();
+    let (mut links, mut genesis) =
+        (ProxyGroup::default(), cluster.open_cluster().genesis().clone());
+    for firm in &mut genesis.firms {
+        runtime.block_on(links.redirect_address(&mut firm.ledger_address)).unwrap();
+    }
+    let config_file = cluster.open_cluster().get_node(name).unwrap().config_file();
+    let mut config: GatewayConfig = read_toml(&config_file).unwrap();
+    config.node.genesis_file = cluster.get_path("genesis.json");
+    write_json(&config.node.genesis_file, &genesis).unwrap();
+    write_toml(&config_file, &config).unwrap();
+    cluster.run_command(&format!("cluster start {name}")).expect_success();
+    links
+}
+
+/// The gateway's wait for the ledger has a timeout, which a slow host can exceed, so the trial is repeated.
+#[test]
+fn receipt_has_a_void_that_the_ledger_had_before_the_request() {
+    let (cluster, runtime) =
+        (start_cluster("--voidable --void-window 30s"), Runtime::new().unwrap());
+    let links = redirect_ledger_links(&cluster, &runtime, "m02");
+    let verify = || cluster.run_command("advice verify advice.json --idempotency-key k");
+    let mut trial_count = 0;
+    wait_until("the receipt has the void", || {
+        trial_count += 1;
+        write_payments(&cluster, "p.csv", &[&format!("p{trial_count},m01,m02,C1,1")]);
+        cluster.run_command("submit p.csv --wait").expect_success();
+        cluster
+            .write_file("advice.json", cluster.run_command("advice create p.csv").expect_success());
+        verify().expect_success();
+        links.set_cut(true);
+        cluster.run_command("void p.csv").expect_success();
+        let execution = std::thread::scope(|scope| {
+            let verification = scope.spawn(verify);
+            std::thread::sleep(Duration::from_secs(1));
+            links.set_cut(false);
+            verification.join().unwrap()
+        });
+        execution.stderr.contains("is voided").then_some(())
+    });
 }
 
 /// A gateway that starts with an empty disk takes version 1 for every earlier position.
