@@ -70,3 +70,21 @@ It did not run those tests. No test is ignored, and no seed or time limit change
 
 Two later changes were reviewed by reading, and keep every assertion. The test of a receiver's traffic repeats its runs unless they read the same roots of the segment tree. A deliberate divergence
 starts above a given height, so that a node does not diverge while it replays an earlier scenario. No test rolls back a node that has exited in such a replay.
+
+## Changes after 3c16ebf2
+
+A model that wrote none of them read the difference of each test file that lost a line. It did not run the tests.
+
+| test | listed | as strict as before |
+| --- | --- | --- |
+| `configured_uplink_rate_orders_a_burst_*` | yes | **No** for the difference, which fell from 250 to 200 ms because the unconfigured side became faster. The configured side has a new bound of 950 ms, where the old assertion implied 962. |
+| Tests with an `Old` or `Empty` auditor disk in the simulator | yes | Yes, but their disks count as accepted, so they do not reach the ledger's refusal. Only `volume_swaps` does. It missed [two losses of data](testers-0.4.0.md#returns-old-disks-overload-and-the-skipped-log), and the simulator has no attachments in the intake log. |
+| Five list lines that gained `Person: ` or `Organization: ` | yes | Yes for the labelled lines. The bare lines are now refused, which `plain_line_of_a_bank_is_no_person` asserts for their kind. |
+| The expected failures of K1, K3 and K4 | yes | Yes, since they were restored. K3's has another line, because the first is now refused. |
+| `check_certificates` of the upgrade | yes | Yes. The re-audit's certificate is verified without `--require-final`, and the default still refuses a provisional one. |
+| `small_batches_share_their_answer_and_vote_messages` | yes | Yes. The range applies to the encrypted answers, and plain ones must stay below 0.5 rounds. |
+| `idle_window_*` | yes | Yes, for the new half-life. It has exact values at two times. |
+| K7, K9, `auditor_runs_on_only_one_of_a_volume_and_its_snapshot` | yes | Stricter: they pass, K7's has 4 mount points, and a further start is refused. |
+| `family_name_matches_no_other_person`, `exemption_of_a_person_*`, the web page's accuracy, `voided_payment_gets_no_receipt_*` | yes | Stricter. |
+| The scope column in expected rows; `KeyDeposit` and `KeyRelease`; `order_voidable_batch` | yes | Yes. |
+| Random seeds | no | Yes. Half of the seeds with pruning now skip the log, so fewer run the blocking import. |
