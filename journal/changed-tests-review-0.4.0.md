@@ -88,3 +88,8 @@ A model that wrote none of them read the difference of each test file that lost 
 | `family_name_matches_no_other_person`, `exemption_of_a_person_*`, the web page's accuracy, `voided_payment_gets_no_receipt_*` | yes | Stricter. |
 | The scope column in expected rows; `KeyDeposit` and `KeyRelease`; `order_voidable_batch` | yes | Yes. |
 | Random seeds | no | Yes. Half of the seeds with pruning now skip the log, so fewer run the blocking import. |
+| `configured_uplink_rate_orders_a_burst_*`, a second time | yes | **No** for one phase: the gain of 200 ms is now a mean of 4, and the former phase gains only 169 ms. The bound of 950 ms holds for each phase, which is stricter, and that bound is what shows a single round. |
+| `wait_and_count_of_incomplete_reports_are_bounded` | yes | **No,** by design. Its text is unchanged, but its constant rose from 3 to 100 ms. The 3 ms remain for a report that can have an effect. |
+| `restarted_gateway_withholds_a_served_verdict_*` | yes | Its assertions are unchanged. It no longer makes the random resubmission, whose documented `unknown` the checker counts as a regression. |
+| Two tests of a pacs.004's link without a UETR | yes | Yes, apart from ids above 125 characters, whose prefix is no longer compared. The former link could name another payment. |
+| `slot_matches_only_the_claim_that_was_inserted_last` | yes | Stricter. |

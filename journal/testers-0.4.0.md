@@ -130,3 +130,55 @@ certificate's 7 firms and 6 acknowledgements.
 | At least 4 holders at all times, a wait that lasts its timeout, and a drain within 8 s. | those responses and times |
 
 `curlew-faults` also lacks power losses that discard unsynced writes, and random concurrent faults.
+
+## Returns, old disks, overload and the skipped log
+
+A model that wrote none of them read their code, and tested them on real processes with scripts outside the repository. The machine's load average was 60 to 420.
+Each find had a control, and its steps were repeated after the fix, except the last.
+
+| find | result |
+| --- | --- |
+| An auditor that the ledger refused for an old `shares/vault` had already archived its open batches there. 20 of 60 payments kept 3 holders after the volume returned. | Fixed in 510d02e2. |
+| One that it refused for an old `shares/intake` had already removed chunks of the current vault. 40 of 60 payments kept 3 holders. | Fixed there too. Six further rounds under load, with 3 to 7 auditors, lost no row. |
+| A pacs.004 without a UETR returned a voided or failed payment, linked to another with its `EndToEndId`. | [Refused](returns.md), with every pacs.004 that names its original only by `MsgId` and `EndToEndId`. |
+| `Organization:Name`, without a space, listed nobody and gave no warning. | Fixed. |
+| A listed party passed if the request's `charset` contradicted the XML declaration. | 415. |
+| No request got 429 while blocks were over 500 ms apart. | Fixed. |
+| A pacs.004 cannot name a payment that 0.3.0 accepted with a UETR. | The refusal names a remedy. |
+
+| checked without a find | commit |
+| --- | --- |
+| Every command of the member guide, as written. | 2a67612c |
+| Returns of voidable, voided, failed and re-audited originals; partial and repeated ones; altered links in advices; 3 gateway processes with one killed, a key rotation, and lost advice logs. | 2a67612c |
+| A rolling upgrade of 10 firms and 2 members to `next-protocol`, with a rollback of 6 firms and of two gateway processes, under 366 payments with voids and returns. | 2a67612c |
+| Swaps of a node's directory or its `data` at 4 to 7 of 10 auditors under load, in 6 rounds. At most 2 ran on a copy. A deleted `node.directories` stood in for a read-only key directory. | 2a67612c |
+| None of 13,000 payments with 429 was queued, and all 5,000 others were decided, with 1 and 3 processes on a link of 20 Mbit/s. | 5c75ea52 |
+| 16 kinds of request had equal answers before a disk loss, with a skipped log, after a restart and after the import, also for a closed date under a former key. The exceptions were 503: for the headroom, as after a blocking import, and for one request after every subject index was corrupted. | 5c75ea52 |
+| Files from a cold start at 20 and 100 Mbit/s had no refused attempt. After a drop from 1,000 to 20 and to 5 Mbit/s, 1,333 and 1,112 attempts were refused, and no payment. | 92627cb8 |
+| With `--move-rate 100`, rows with 5 holders overtook a refresh and a repair, within 15 s. Everything finished within 13 s of the last payment. | 92627cb8 |
+
+### Histories
+
+`curlew-faults record` ran for two members of 10 firms at 100 to 300 payments a second, and `curlew-history` checked the record; both were built at 2a67612c. Two further members ran 2,207 payments with racing voids, advices and
+returns. Each node had a loop-mounted ext4 image, so a power loss discarded its unsynced writes. The random faults were kills, pauses and partitions of 3 firms, power losses of
+3 firms, of 4 to 10 ledger nodes and of every node, also in a stall or a refresh, 2 empty firms, and empty gateways that could skip their log.
+
+| commit | histories | payments | gateway processes |
+| --- | --- | --- | --- |
+| 5c75ea52 | 2 | 43,751 | 1; 3 |
+| 92627cb8 | 1 | 58,519 | 1 |
+| 9f272f60 | 3, one with only power losses | 77,986 | 1; 3; 1 |
+
+| promise | check | result |
+| --- | --- | --- |
+| 1, durable shares | `holders` and `read-records` at the end | 7 consistent shares of every transaction, and no stale one |
+| 2, no half acceptance | `AcceptedOnce`, `RefusalIsFinal`, `NoRegression` | no violation, with 15 refusals |
+| 4, final and unique verdicts | `CorrectVerdicts`, `NoConflict`, `ValidCertificates`; the logs for conflicting votes | no violation |
+| 5, order | `CompleteListings` | no violation |
+| 5, 60 s | `TimelyVerdicts` | No violation, but the faults were so frequent that they excuse most delays. The slowest verdict took 64 s from its submission. |
+| an advice is accepted once | `AdviceAcceptedOnce`; a second key for each final payment of the other two members | no violation |
+| a void is final, and only final payments count | each id submitted and voided again at the end; the two members' totals | no id changed, and the totals were exact |
+
+**Undecided.** In one history of 9f272f60 the recorder exited with 1, because a gateway that had lost its disk answered 16 requests for certificates with 503 after 30 s. That is probably
+a queue: without faults, such a gateway took 17 s for 64 requests at once and under 1 s for one. At 2a67612c, with a blocking import, it took 4.5 s in one run. Latencies were not judged, since both commits had a p50 of 0.5 to 1.5 s without faults.
+Not checked: promise 3, lying nodes, statements, daily verdicts and re-audits in a history, the census of a leaver's repair, the skipping of a leader, and rates above 300 a second.
