@@ -25,7 +25,8 @@ The cost is one nullified view when the quorum needs a restarted node. No timer 
 ## Tests
 
 `leader_that_loses_its_vote_to_notarize_proposes_no_second_block` kills a leader after a peer has its vote and before its journal's files change, which for that vote equals a power loss.
-The simulator models Simplex, so it does not run this code, and it still charges the sync.
+Without the appended vote, and with the guard ignoring votes to notarize, it failed 3 of 3 runs: twice with conflicting votes, once with a node that never became ready.
+No test restarts a voter under an equivocating leader. The simulator models Simplex, so it does not run this code, and it still charges the sync.
 
 ## Measurements
 
@@ -35,3 +36,13 @@ At 580 payments a second and a round trip of 30 ms, in three alternating runs on
 | --- | --- | --- | --- | --- |
 | with the sync | 216, 217, 215 | 278, 258, 252 | 16.4, 16.2, 16.7 | 0.2, 0.9, 0.1 |
 | without | 220, 214, 209 | 257, 247, 239 | 13.4, 14.1, 14.2 | 3.2, 0.3, 0.0 |
+
+One executable with a switch gave the change's own gain, on another such machine. Each p50 is of 3 s at 400/s, in alternating order. The three rounds had 14, 2 and 0.1 s stolen at 30 ms.
+
+| figure | with the sync | without |
+| --- | --- | --- |
+| p50 at a round trip of 30 ms | 214, 211; 213, 210; 208, 207 | 219, 213; 207, 208; 204, 205 |
+| p50 at 100 ms | 625; 624; 620 | 613; 615; 614 |
+| consensus threads of all nodes at 580/s, ms for each block | 66.9; 64.3; 63.6 | 62.8; 60.8; 57.8 |
+
+The trace had predicted 9 and 12 ms. The calm rounds gained 2 to 6 and 6 to 9. Blocks became 2 to 3% more frequent, which uses up most of the saved CPU.

@@ -69,3 +69,21 @@ Together with [the cheaper links](link-cost.md), an idle cluster went from 1.57,
 | the counters' stores | 0.04 | 500 | 120 syncs |
 
 Heartbeats at common times would share wake-ups, but only where all auditors are equally far away. Fewer of them would delay the detection of a failed firm. I changed neither.
+
+## Common phases
+
+Heartbeats, the gateways' ticks, the transport's ticks and the ledger nodes' status and repair checks now take their phase from the wall clock. Consensus pings every 2 s instead of 500 ms,
+because its probes already keep a connection active. No timer or state came. Three alternating runs of 5 s, on a host that is slower than the one above:
+
+| threads | cores before | after | wake-ups a second before | after |
+| --- | --- | --- | --- | --- |
+| ledger nodes' servers | 0.27, 0.26, 0.29 | 0.09, 0.09, 0.08 | 3,900 | 440 |
+| consensus, also with [one sync less](deferred-notarize.md) | 0.15, 0.15, 0.15 | 0.13, 0.13, 0.09 | 1,440 | 940 |
+| auditors | 0.21, 0.20, 0.21 | 0.17, 0.18, 0.15 | 1,580 | 1,180 |
+| gateways | 0.25, 0.25, 0.27 | 0.24, 0.24, 0.20 | 2,540 | 1,930 |
+| all | 0.94, 0.92, 1.00 | 0.69, 0.70, 0.57 | 10,200 | 5,200 |
+
+The host became faster before the last run, so the gain is about 25%, and **0.3 cores is not reached**. The servers' part needs equal distances: in a real network only a firm's own auditors
+arrive together. On an idle ledger those heartbeats also trigger the liveness checks, which can now be up to one interval later.
+
+The rest is flat. A gateway's tick takes 0.6 ms, of which the counter is about a third, and an auditor's heartbeat is 12 writes. Only longer intervals would remove them, at the price of slower receipts and slower failure detection.

@@ -95,3 +95,51 @@ Shares of a ledger node in one profile of the last variant:
 A floor for a block at 580/s is about 65 ms (computed): for each node, 37 consensus messages and 150 others at 15 µs, 60 signatures at 21 µs, 5 syncs
 at 100 µs, 0.3 ms of BLS and 0.5 ms of execution. Going below it needs fewer messages, and so another hop. The archiver still replays each block and draws each
 committee twice more; at 20,000/s that is 3% of a node.
+
+## A second attempt
+
+The aim was half of a ledger node's CPU. **It is not reached: the changes below save about 4% at 580/s, and nothing measurable at 20,000/s.**
+
+These are shares of the 12 nodes in `perf`, with 400,000 listed keys and an emulated round trip of 30 ms, on 32 idle AMD EPYC vCPUs without AVX-512 or LTO. That host was slow: a node took 18 and 32 ms for a block.
+
+| part | 580/s | 20,000/s |
+| --- | --- | --- |
+| kernel: wake-ups and scheduling | 22% | 14% |
+| kernel: TCP and the rest | 13% | 10% |
+| tokio, the transport, commonware and ciphers | 16% | 10% |
+| Ed25519; BLS | 12%; 2% | 13%; 1% |
+| state machines, maps, codecs, hashes, allocation and copies | 32% | 48% |
+| the same time by thread: server and witness; consensus; executor; archiver | 44; 38; 15; 2% | 41; 24; 25; 9% |
+
+A node handles about 230 and 350 messages for a block (computed), and switches threads 120 times. In the last row but one, no step that I could remove exceeds 2%.
+
+One executable had a switch for each change. A load ran while the variants alternated in random windows of 1.1 s, in three rounds. Figures are cores of all nodes at 580/s, with 11, 1 and 0.4 s stolen.
+The rounds at 20,000/s lost 34 to 68 s to the host, and their variants differ by less than the noise.
+
+| change | figure | without | with |
+| --- | --- | --- | --- |
+| [one sync less](deferred-notarize.md) | consensus | 1.55, 1.49, 1.47 | 1.49, 1.44, 1.37 |
+| a verified report is recognized by its encoding, without its Merkle tree | executor | 0.75, 0.73, 0.68 | 0.73, 0.69, 0.66 |
+| | archiver | 0.090, 0.086, 0.078 | 0.080, 0.068, 0.067 |
+| reports wait until a transaction has 6 seats or 4 votes | server | 1.82, 1.77, 1.79 | 1.84, 1.78, 1.72 |
+| | reports in one verification, simulator | 2.9, 3.0, 2.9 | 3.7, 3.8, 3.6 |
+| all three | ledger nodes | 4.26, 4.08, 4.04 | 4.19, 4.02, 3.86 |
+| an index of the witness's waiting batches, with [common phases](idle-cost.md#common-phases); separate builds | server | 2.17, 2.20, 2.20 | 2.13, 2.06, 1.84 on a faster host |
+
+The longer wait shows no gain on processes at 580/s, where a lane's reports arrive together. It stays for its larger batches in `curlew-sim latency --rate 1500 --warm-up 1 --duration 2 --max-work-delay-ms 16`,
+whose p50 was 266 to 271 ms without it and 267 to 273 with it. A due time came, and no timer. The index has no figure of its own; the scans that it replaces were 30% of the ledger's code in a profile of the simulator, which polls far more often than a process.
+
+| rejected | result |
+| --- | --- |
+| a wait of 10 ms once a transaction has 6 seats | Built. A member that deals to 5 holders then delayed the others by 10 ms, and a scenario failed. |
+| waking the executor once for all signature shares | It already wakes only 5 times for a block. |
+| submissions authenticated by their link | At most 7% of a node, for a new rule of validity in consensus |
+| cached decompressed keys | About 2% (computed), for a batch equation of our own |
+| 4 confirmers in place of 6 | About 2% (computed). Two silent sources among them would no longer be detected. |
+| no block for an auditor between the draw and the acceptance | About 2% of the messages (computed) |
+| the AVX-512 backend of `curve25519-dalek` | Not measured. It needs a compiler flag, and the benchmark's hosts lack IFMA. |
+
+Half would need half of the messages and fewer reports, and so another hop or longer blocks.
+
+On a starved machine, at 2 blocks a second, relayed votes and their forwards appeared in the profile. Each of 100 followers may relay 256 votes a second as separate entries, although the
+holders' reports may only be waiting for a block. I did not measure their share.
