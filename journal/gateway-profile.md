@@ -1,7 +1,7 @@
 # Where a gateway's CPU goes at 12 keys
 
 This continues [gateway-cost.md](gateway-cost.md) and [proof-format-4.md](proof-format-4.md). The goal was half of the 40 gateways' CPU for a payment. **It is missed by far:**
-the gain is about 4%, and by the crate's benchmark 2% more from the scan. No timer, state, message or format came or went, and every commitment and proof is the same as before.
+the gain is about 4%, which the network's total does not show. No timer, state, message or format came or went, and every commitment and proof is the same as before.
 
 ## Profile and roofline
 
@@ -18,9 +18,9 @@ for a payment where others take 974. The parts are from `perf record -a -g` with
 | receive, `epoll_wait`, the driver's loop | 16, 14, 22 | messages |
 | vote signatures; votes and receipts | 13; 8 | blocks |
 | decode and index blocks, with flushes | 40 | blocks, and the members in each |
-| stacks that `perf` did not resolve | 71 | about two thirds with payments |
+| stacks that `perf` did not resolve | 71 | In a later profile, 26 were `send` and `recv`, and at least 5 the beacon's arithmetic. |
 
-The parts that grow with payments come to about 250 of 465 µs. Half is therefore out of reach even with no work for a block, unless the proof shrinks, and 4 explicit shares are its floor.
+The parts that grow with payments come to at least 205 of 465 µs, without HTTP. Half would therefore need almost no work for a block or a message, unless the proof shrinks, and 4 explicit shares are its floor.
 In a profile of the proof, no function of ours has more than 9%. The rest is mostly cache misses: 112 processes share the caches, and each wakes for a few messages at a time.
 
 ## Changes
@@ -40,7 +40,19 @@ Three alternating runs on that host. "After" lacks the scan's AVX2 kernel and th
 
 The longer list adds 9 to 12% to the gateways. The totals hide most of that, since a saturated network makes fewer blocks.
 
-Each change's own part in those profiles, in µs for a payment. The first run was the machine's first, with a quarter of its time in page faults and with long blocks.
+The final set of changes against 02a80935, on another such host, at 20,000/s for 7 s with a round trip of 30 ms. At most 1 s was stolen in a run.
+
+| figure | before | after |
+| --- | --- | --- |
+| gateways, µs | 490, 490, 486 | 466, 473, 473 |
+| all processes, µs | 1,448, 1,407, 1,296 | 1,411, 1,289, 1,308 |
+| p50; p99, ms | 761, 576, 348; 1,303, 1,057, 489 | 706, 345, 380; 1,320, 444, 620 |
+| the scan, µs | 10.6, 24.6, 16.6 | 16.7, 17.0, 16.8 |
+| the index's events, writes and flushes, µs | 15.9, 27.2, 25.3 | 24.9, 24.8, 25.9 |
+
+The last two rows depend on the number of blocks, which differed between the runs. By the beacon's part, the first and third runs before had the fewest.
+
+Each change's own part in the first comparison's profiles, in µs for a payment. The first run was the machine's first, with a quarter of its time in page faults and with long blocks.
 
 | change | part | before | after |
 | --- | --- | --- | --- |
