@@ -128,7 +128,7 @@ pub struct Receivers {
     pub requests: Receiver<Envelope<Request>>,
     pub responses: Receiver<Envelope<Response>>,
     pub simplex: SimplexChannels,
-    /// The peers whose connections have failed. A full queue drops further ones.
+    /// The peers whose connections have ended. A full queue drops further ones.
     pub disconnections: mpsc::Receiver<PeerKey>,
 }
 

@@ -24,7 +24,7 @@ const PING_PREFIX: u8 = 1;
 pub struct ChargingUpgrader<U> {
     pub inner: U,
     pub budgets: Budgets,
-    /// Gets each peer whose connection fails.
+    /// Gets each peer whose connection ends.
     pub disconnections: mpsc::Sender<PeerKey>,
     /// [`Config::added_delay`](crate::Config::added_delay).
     pub added_delay: Duration,
@@ -35,6 +35,17 @@ pub struct ChargingReceiver<R> {
     peer: PeerKey,
     budgets: Budgets,
     disconnections: mpsc::Sender<PeerKey>,
+    /// The library drops a second connection to a peer without reading it.
+    has_received: bool,
+}
+
+/// A failed write ends the connection without a failed read.
+impl<R> Drop for ChargingReceiver<R> {
+    fn drop(&mut self) {
+        if self.has_received {
+            let _ = self.disconnections.try_send(self.peer.clone());
+        }
+    }
 }
 
 impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
@@ -68,6 +79,7 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
                 peer,
                 budgets: self.budgets,
                 disconnections: self.disconnections,
+                has_received: false,
             },
         ))
     }
@@ -96,6 +108,7 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
                 peer,
                 budgets: self.budgets,
                 disconnections: self.disconnections,
+                has_received: false,
             },
         ))
     }
@@ -107,9 +120,8 @@ impl<R: Receiver> Receiver for ChargingReceiver<R> {
     /// Drops what exceeds a budget. Waiting for space would stall the peer's other channels.
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
         loop {
-            let report_failure = |_: &_| drop(self.disconnections.try_send(self.peer.clone()));
-            let frame =
-                Bytes::from(self.inner.recv().await.inspect_err(report_failure)?.coalesce());
+            let frame = Bytes::from(self.inner.recv().await?.coalesce());
+            self.has_received = true;
             let channel = match *frame {
                 [PING_PREFIX] => return Ok(frame.into()),
                 // An empty message would be queued without its buffer, and so without a charge.
@@ -142,5 +154,49 @@ impl<R: commonware_p2p::Receiver> commonware_p2p::Receiver for CopyingReceiver<R
 
     fn capacity(&self) -> NonZeroUsize {
         self.0.capacity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::{Signer as _, ed25519};
+    use commonware_runtime::Runner as _;
+    use commonware_runtime::deterministic::Runner;
+    use commonware_runtime::telemetry::metrics::MetricsExt as _;
+
+    use super::*;
+
+    struct Pings;
+
+    impl Receiver for Pings {
+        type Error = std::fmt::Error;
+
+        async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+            Ok(vec![PING_PREFIX].into())
+        }
+    }
+
+    #[test]
+    fn dropped_connection_is_reported_only_if_it_was_in_use() {
+        Runner::default().start(|context| async move {
+            let peer = ed25519::PrivateKey::from_seed(0).public_key();
+            let budgets = Budgets::new(context.counter("dropped", "Dropped messages"));
+            for is_used in [false, true] {
+                let (disconnections, mut peers) = mpsc::channel(1);
+                let (peer, budgets) = (peer.clone(), budgets.clone());
+                let mut receiver = ChargingReceiver {
+                    inner: Pings,
+                    peer,
+                    budgets,
+                    disconnections,
+                    has_received: false,
+                };
+                if is_used {
+                    receiver.recv().await.unwrap();
+                }
+                drop(receiver);
+                assert_eq!(peers.try_recv().is_ok(), is_used);
+            }
+        });
     }
 }
