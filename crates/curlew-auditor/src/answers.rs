@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::{from_fn, once};
 
 use curlew_follower::pacing::Now;
-use curlew_follower::stages::Stage;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
 use curlew_messages::{Committee, IndexSet, Network, NodeId};
@@ -84,10 +83,6 @@ impl Auditor {
         for batch in self.schedule.unanswered.poll_batches(now, is_complete) {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let indices = tracked.take_unanswered();
-            if !indices.is_empty() {
-                let duration_ms = tracked.finish_stage(now.time_ms);
-                self.statistics.stage_times.record(Stage::Acceptance, indices.len(), duration_ms);
-            }
             let plain_indices = tracked.take_plain_answers(indices);
             let Some(shares) = &tracked.shares else { continue };
             // Answers that arrived before the acceptance may have completed an evaluation.

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::FollowedBlock;
+use curlew_follower::stages::Stage;
 use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::ShareDigest;
@@ -110,6 +111,7 @@ impl Auditor {
 
     fn apply_acceptance(&mut self, now_ms: u64, batch: u64, acceptance: Acceptance) {
         let Some(tracked) = self.batches.get_mut(&batch) else { return };
+        let previous = tracked.get_accepted();
         tracked.acceptance.take_if(|known| known.proof_root != acceptance.proof_root);
         // Receipts and a relayed event may be older or newer than the feed.
         let accepted = &mut tracked.acceptance.get_or_insert(acceptance).indices;
@@ -118,6 +120,11 @@ impl Auditor {
             && (*accepted | ordered.barred).len() == ordered.size()
         {
             self.acceptance_arrivals.record_arrival(now_ms, batch, GROUP_LINGER_MS);
+        }
+        let count = (tracked.get_accepted() - previous).len();
+        if count > 0 {
+            let duration_ms = tracked.finish_stage(now_ms);
+            self.statistics.stage_times.record(Stage::Acceptance, count, duration_ms);
         }
         if !tracked.get_unanswered().is_empty() {
             self.schedule.unanswered.insert(batch);

@@ -15,7 +15,7 @@ pub enum Stage {
     Delivery,
     /// From then until the share is durable.
     Storage,
-    /// From then until the holder knows of the acceptance, and answers.
+    /// From then until the holder knows of the acceptance.
     Acceptance,
     /// From then until it votes.
     Evaluation,

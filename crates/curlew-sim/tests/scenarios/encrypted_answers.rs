@@ -1,6 +1,6 @@
 //! Holders read each other's encrypted answers only once a quorum has receipted the whole batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::Wait;
 use curlew_crypto::Digest;
@@ -81,6 +81,43 @@ fn unaccepted_batch_withholds_only_its_own_keys() {
         (2, 1, 7)
     );
     deliver_all_frames(&mut simulation);
+    assert_clean(simulation);
+}
+
+#[test]
+fn wait_for_receipts_does_not_count_as_evaluation() {
+    let config = Config {
+        member_count: 2,
+        max_link_delay_ms: 1,
+        block_interval_ms: 200,
+        ..Config::new(0, 7)
+    };
+    let mut simulation = start_simulation(config);
+    simulation.run_for(3000);
+    let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Receipts(_)));
+    for member in [MEMBER, MemberId(1)] {
+        submit_payment(&mut simulation, member);
+    }
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().len() == 2));
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    simulation.run_for(300);
+    deliver_all_frames(&mut simulation);
+    // The second batch gets too few receipts, but enough that the answers of the first wait for it.
+    for (witness, holder, frame) in held.take() {
+        let Ok(Message::Receipts(mut receipts)) = codec::decode(&frame) else { continue };
+        receipts.retain(|&(batch, _)| batch == 1 || witness < NodeId::Ledger(FirmId(4)));
+        simulation.send_frame(witness, holder, Message::Receipts(receipts).to_frame());
+    }
+    simulation.run_for(100);
+    for auditor in simulation.network().auditors() {
+        let stage_times = &simulation.get_auditor(auditor).unwrap().statistics().stage_times;
+        let sums_ms = BTreeMap::from_iter(stage_times.iter().map(|(name, it)| (name, it.sum_ms)));
+        assert!(
+            sums_ms["audit_acceptance"] > 100 && sums_ms["audit_evaluation"] < 30,
+            "{sums_ms:?}"
+        );
+    }
+    simulation.end_fault(stall);
     assert_clean(simulation);
 }
 
