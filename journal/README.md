@@ -11,7 +11,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Witnessed acceptance](witnessed-acceptance.md)
 - [Seven verifiers](seven-verifiers.md)
 - [Not waiting for absent holders](absent-holders.md)
-- [Encrypted answers](encrypted-answers.md)
+- [Encrypted answers](encrypted-answers.md). **Superseded in part:** the scope of a key; see [latency-tail](latency-tail.md).
 - [Vote receipts](vote-receipts.md)
 - [Served verdicts after a restart](served-verdicts.md). **Superseded:** see [vote-receipts](vote-receipts.md).
 - [Gateways combine the beacon themselves](beacon-shares.md)
