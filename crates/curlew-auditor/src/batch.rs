@@ -90,8 +90,10 @@ impl TrackedBatch {
         }
     }
 
-    pub(crate) fn has_unaccepted_share(&self) -> bool {
-        self.shares.as_ref().is_some_and(|shares| shares.header.indices != self.get_accepted())
+    /// Whether a held share can be accepted only by a block, because the batch has no known witnesses.
+    pub(crate) fn awaits_accepting_block(&self) -> bool {
+        self.ordering.as_ref().is_none_or(|it| it.context.witnesses.is_empty())
+            && self.shares.as_ref().is_some_and(|it| it.header.indices != self.get_accepted())
     }
 
     pub(crate) fn create_acknowledgement(&self, batch: u64) -> Option<Acknowledgement> {

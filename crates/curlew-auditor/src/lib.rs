@@ -358,10 +358,10 @@ impl Auditor {
         self.start_delay_measurements(now_ms);
     }
 
-    /// Whether the next block may order a deal that has arrived, or accept a held share.
+    /// Whether the next block may order a deal that has arrived, or accept a held share that gets no receipts.
     fn awaits_block(&self) -> bool {
         self.early_deals.values().any(|deals| !deals.is_empty())
-            || self.batches.values().any(|tracked| tracked.has_unaccepted_share())
+            || self.batches.values().any(|tracked| tracked.awaits_accepting_block())
     }
 
     fn start_retries(&mut self, now: Now) {

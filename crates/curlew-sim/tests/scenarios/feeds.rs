@@ -179,6 +179,34 @@ fn idle_follower_waits_for_late_confirmations_until_a_payment_needs_the_block() 
 }
 
 #[test]
+fn holder_that_expects_receipts_waits_a_bounded_time_for_confirmations() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    simulation.set_frame_filter(|_, recipient, frame| {
+        let is_dropped = matches!(
+            codec::decode(frame),
+            Ok(Message::Confirmation(_) | Message::Receipts(_) | Message::Acceptance(_))
+        );
+        !(is_dropped && matches!(recipient, NodeId::Auditor(_)))
+    });
+    submit_payment(&mut simulation, MEMBER);
+    let find_acceptance = |it: &Simulation| {
+        let mut results = it.blocks().iter().map(|block| &block.certified.result);
+        let result = results.find(|it| it.events.iter().any(|it| it.get_acceptance().is_some()));
+        result.map(|it| it.header.height)
+    };
+    assert!(simulation.run_until(1000, |it| find_acceptance(it).is_some()));
+    let height = find_acceptance(&simulation).unwrap();
+    let batch = *simulation.batches().keys().next().unwrap();
+    let holders = simulation.list_storing_auditors(batch, 0);
+    for (duration_ms, expected_count) in [(50, 0), (100, 7)] {
+        simulation.run_for(duration_ms);
+        let heights = holders.iter().map(|&id| simulation.get_auditor(id).unwrap().height());
+        assert_eq!(heights.filter(|&it| it >= height).count(), expected_count);
+    }
+    assert_clean(simulation);
+}
+
+#[test]
 fn false_backlog_does_not_stop_a_gateway() {
     assert_always_available(FeedBehaviour::InflatedHeight);
 }
