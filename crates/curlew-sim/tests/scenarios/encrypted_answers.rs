@@ -94,7 +94,9 @@ fn wait_for_receipts_does_not_count_as_evaluation() {
     };
     let mut simulation = start_simulation(config);
     simulation.run_for(3000);
-    let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Receipts(_)));
+    let held = capture_frames(&mut simulation, false, |it| {
+        matches!(it, Message::Receipts(_) | Message::KeyReleases(_))
+    });
     for member in [MEMBER, MemberId(1)] {
         submit_payment(&mut simulation, member);
     }
@@ -103,11 +105,17 @@ fn wait_for_receipts_does_not_count_as_evaluation() {
     simulation.run_for(300);
     deliver_all_frames(&mut simulation);
     // The second batch gets too few receipts, but enough that the answers of the first wait for it.
+    let mut releases = Vec::new();
     for (witness, holder, frame) in held.take() {
-        let Ok(Message::Receipts(mut receipts)) = codec::decode(&frame) else { continue };
+        let Ok(Message::Receipts(mut receipts)) = codec::decode(&frame) else {
+            releases.push((witness, holder, frame));
+            continue;
+        };
         receipts.retain(|&(batch, _)| batch == 1 || witness < NodeId::Ledger(FirmId(4)));
         simulation.send_frame(witness, holder, Message::Receipts(receipts).to_frame());
     }
+    // The keys complete the evaluations during that wait, which causes the votes.
+    releases.into_iter().for_each(|(from, to, frame)| simulation.send_frame(from, to, frame));
     simulation.run_for(100);
     for auditor in simulation.network().auditors() {
         let stage_times = &simulation.get_auditor(auditor).unwrap().statistics().stage_times;
