@@ -11,7 +11,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Witnessed acceptance](witnessed-acceptance.md)
 - [Seven verifiers](seven-verifiers.md)
 - [Not waiting for absent holders](absent-holders.md)
-- [Encrypted answers](encrypted-answers.md). **Superseded in part:** the scope of a key; see [latency-tail](latency-tail.md).
+- [Encrypted answers](encrypted-answers.md)
 - [Vote receipts](vote-receipts.md)
 - [Served verdicts after a restart](served-verdicts.md). **Superseded:** see [vote-receipts](vote-receipts.md).
 - [Gateways combine the beacon themselves](beacon-shares.md)
@@ -32,13 +32,13 @@ Each file records one decision or review, with the figures of its time. [The sta
 
 - [Where the time goes](where-the-time-goes.md)
 - [Latency and cost at 12 keys](cost-at-12-keys.md)
-- [Shortening the path after vote receipts](shorter-path.md)
 - [The tail at 20,000 payments a second](latency-tail.md)
-- [What a message costs](link-cost.md)
-- [Costs that all roles share](shared-costs.md)
-- [Votes to notarize without a sync](deferred-notarize.md)
-- [The ledger nodes' work for each block](ledger-cost.md)
+- [The auditors' CPU, and the costs that all roles share](shared-costs.md)
 - [Where a gateway's CPU goes at 12 keys](gateway-profile.md)
+- [Votes to notarize without a sync](deferred-notarize.md)
+- [Shortening the path after vote receipts](shorter-path.md)
+- [What a message costs](link-cost.md)
+- [The ledger nodes' work for each block](ledger-cost.md)
 - [The cost of an idle network](idle-cost.md)
 - [Pacing the stores' background work](merge-pacing.md)
 - [The cost of the archiver and the witness](archiver-cost.md)
@@ -86,7 +86,6 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Segments and pruning](segments.md)
 - [Bounded recounts of holders](holder-recounts.md)
 - [Ten years of history](long-history.md)
-- [An empty gateway that admits payments at once](skipped-log.md)
 - [An empty node after the firms have rotated their keys (D41)](empty-node-after-key-rotations.md)
 
 ## Shares and resharing
@@ -125,6 +124,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [The gateway API](gateway-api.md)
 - [What a gateway derives from which key](gateway-keys.md)
 - [Authenticated storage for the gateway](gateway-storage.md)
+- [An empty gateway that admits payments at once](skipped-log.md)
 - [Gateway replicas and shards](gateway-replicas.md)
 - [Final certificates and advices that send nothing](certificates-and-advices.md)
 - [Advices at 20,000 a second](compact-advices.md)

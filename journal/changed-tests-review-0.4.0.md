@@ -36,7 +36,7 @@ Two costs remain. The download and the index grow with all re-audits, since the 
 
 ## Arguments that no fix exists
 
-The bounds are in [the security model](../docs/security.md#bounds). Each has a plain test of the answer, and of the recovery if there is one.
+The bounds are in [the security model](../docs/reference/security.md#bounds). Each has a plain test of the answer, and of the recovery if there is one.
 
 | case | result |
 | --- | --- |

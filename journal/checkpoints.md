@@ -7,7 +7,7 @@ committee. The sums must reach one committee without anyone learning them, stay 
 lie, and be ready within seconds of a day close. The ledger keeps nothing about a settled
 transaction, so it cannot tell the auditors which rows to add or who holds them.
 
-[docs/daily-rules.md](../docs/daily-rules.md) has the protocol that came out. Figures marked as
+[docs/daily-rules.md](../docs/reference/daily-rules.md) has the protocol that came out. Figures marked as
 virtual time are from the simulator. Options without figures were reasoned about and not built.
 
 ## Checking the sums

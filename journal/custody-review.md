@@ -200,4 +200,4 @@ With the fix, 600 random seeds of the simulator passed with liars enabled, and s
 - The author's mutations of the authenticators, which I did not repeat.
 - The ledger's side of resharing and of re-audits, with their new retries, and daily and re-audit certificates.
 - An adversary that lets one honest seat run ahead of another: the in-memory network has lockstep rounds.
-- The guess of a wrong statement's discrepancy stays open, as [the security model](../docs/security.md#authenticated-inputs) says.
+- The guess of a wrong statement's discrepancy stays open, as [the security model](../docs/reference/security.md#authenticated-inputs) says.

@@ -6,7 +6,7 @@ d993dcc was tuned on one machine. With a round trip of 30 ms its p99 at 20,000/s
 100 ms on it could not carry that rate. A payment crossed the ledger twice, and pacing and flow control took distance
 for overload.
 
-All runs below are on the machines of [docs/performance.md](../docs/performance.md#method), at 20,000/s and 30 ms unless
+All runs below are on the machines of [docs/performance.md](../docs/operations/performance.md#method), at 20,000/s and 30 ms unless
 stated. Figures are p50 / p99 in ms. The hosts withheld 0 to 64% of a machine's CPU time, differently in each run, so
 a single p99 says little and differences of under 30 ms in the p50 are noise.
 

@@ -1,7 +1,7 @@
 # Review of the comparisons on unverified totals
 
 Since dcca693e a checkpoint compares the totals with the limits in a second session, while the first one still verifies them. A model that wrote none of that change read it
-against [the privacy bound](../docs/security.md#bounds): 3 lying firms, as dealers and as committee members.
+against [the privacy bound](../docs/reference/security.md#bounds): 3 lying firms, as dealers and as committee members.
 
 **Result.** It found nothing that liars learn beyond the documented values. This is an argument from the code, not a proof.
 

@@ -20,7 +20,7 @@ Only the last was built. The others were rejected on paper.
 | Let each old holder deal, and test the 10 subsets | A lone liar's inconsistent dealing aborts the computation, and with it the repair. |
 | Make those dealings consistent with the session's degree reduction | All 7 seats contribute to it, so a lying new holder adds an error to the true candidate. |
 | Broadcast each candidate's difference, and add it as a public value | A lone liar sends shares of zero. The tag then matches, every seat sees a difference, and an honest row is marked. |
-| **Deal twice, and reconstruct without each pair of firms in both committees** | Chosen. [The protocol](../docs/resharing.md#omitted-holders) needs no identifiable abort, which had been the obstacle. |
+| **Deal twice, and reconstruct without each pair of firms in both committees** | Chosen. [The protocol](../docs/internals/resharing.md#omitted-holders) needs no identifiable abort, which had been the obstacle. |
 
 ## Why it holds
 
@@ -54,7 +54,7 @@ Reconstructing from fixed new seats fails `two_firms_in_both_committees_cannot_i
 
 ## What remains
 
-[The security model](../docs/security.md#a-member-that-changes-its-own-payment) proves the first two for any rule that reads only the shares.
+[The security model](../docs/reference/security.md#a-member-that-changes-its-own-payment) proves the first two for any rule that reads only the shares.
 
 - A marked row can have the changed value. Two valid cubics can share 3 seats, and nothing tells which is the true one.
 - With only 3 honest holders reachable, the change has no mark. All available shares then equal those of an honest payment.

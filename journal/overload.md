@@ -16,7 +16,7 @@ Only the last was built. The figures of the others are computed.
 | Hold a request unread until the queue has room | Unread bodies fill an HTTP/2 connection's window and block the admitted request. The wait also only moves. |
 | Reject at the owner of each shard | A request with several owners may be partly queued, so its answer would be 503, and the client would mark the process as failed. |
 | `Retry-After` alone | A client waits 1 to 2 s, and the queue and the window together hold 1 s. `submit` has as few as 2 requests open. |
-| Length over departure rate, with a retry time in milliseconds | Chosen. See [Overload](../docs/protocol.md#overload). |
+| Length over departure rate, with a retry time in milliseconds | Chosen. See [Overload](../docs/internals/protocol.md#overload). |
 
 The count stays as the bound on memory during a burst and a ledger stall, in which no rate is known.
 

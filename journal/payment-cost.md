@@ -38,7 +38,7 @@ receives the step hashes of whole bundles, which is much for few seats.
 
 One hash now changes the challenges of 64 proofs, so a cheater's chance for each hash rises from 2^-114 to 2^-108. One
 private combination would give 2^-61 for each deal, which cannot be repeated offline. I kept two, for 2^-122.
-The argument in [docs/proof.md](../docs/proof.md#security) is a model's, and [another model](scaling-review.md) has reviewed it.
+The argument in [docs/proof.md](../docs/internals/proof.md#security) is a model's, and [another model](scaling-review.md) has reviewed it.
 
 Medians and ranges of 5 interleaved runs of the benchmark, in µs, at a load of about 60. The second column disables
 only IFMA; BLAKE3 and AES keep AVX-512.

@@ -114,4 +114,4 @@ tag. A lone liar cannot make any of them valid without the key, so a second vali
 Testing them needs the outlier's share under a sharing that 2 lying dealers or new holders cannot spoil selectively, which
 resharing does not provide today. [scaling-review.md](scaling-review.md#a-member-that-changes-its-own-payment) reproduces both cases.
 
-The receiver's [totals](../docs/totals.md) show a changed flow, and its advice opens the commitment to the true amount.
+The receiver's [totals](../docs/guides/totals.md) show a changed flow, and its advice opens the commitment to the true amount.

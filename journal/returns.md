@@ -1,6 +1,6 @@
 # Returns, and ISO 20022 in the API
 
-[docs/voids.md](../docs/voids.md#returns) has the behaviour. A bank could not give back a payment: a pacs.004 was an error, and an unlinked payment
+[docs/voids.md](../docs/guides/voids.md#returns) has the behaviour. A bank could not give back a payment: a pacs.004 was an error, and an unlinked payment
 in the other direction could be sent for an original that was still voidable, which refunds twice.
 
 ## Decisions

@@ -1,7 +1,7 @@
 # Review of bundles, replicas, encrypted answers and members
 
 This is a model's review, of the changes after 4779376. The model wrote none of them. It read the code against the promises
-and [the bounds](../docs/security.md). Where no test is named, the result rests on reading alone.
+and [the bounds](../docs/reference/security.md). Where no test is named, the result rests on reading alone.
 
 ## Findings
 

@@ -64,5 +64,5 @@ loss, so a repaired range needs no bookkeeping beyond its recount. Losses in two
 - Every gateway first imported all members' sessions, which one member can make arbitrarily many.
 - A model's review found that one ledger node could restart a gateway that only lagged, by showing it a segment.
 
-[The manual](../docs/history.md) has the measurements. The total of 2.0 KB is at the goal, not under it; shares are half of it. The
+[The manual](../docs/operations/history.md) has the measurements. The total of 2.0 KB is at the goal, not under it; shares are half of it. The
 archiver's thread took 10% of a ledger node's CPU at 580/s, and 12% or 2.4 µs a payment at 12,000/s, in a development build, which verifies each segment a second time.

@@ -3,7 +3,7 @@
 ## Problem
 
 After the first work on speed, 20,000/s had a p99 of 612 ms over 5 minutes, and of 2.5 and 5.9 s on hosts
-that withheld processor time. Capacity was 46,000/s at 526 to 620 µs. [docs/performance.md](../docs/performance.md)
+that withheld processor time. Capacity was 46,000/s at 526 to 620 µs. [docs/performance.md](../docs/operations/performance.md)
 has the current figures; this entry has the comparison and what remains.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # Checks, voids and exposure
 
-[docs/voids.md](../docs/voids.md) has the behaviour and the protocol. This note has the state, the reasons and the rejected options.
+[docs/voids.md](../docs/guides/voids.md) has the behaviour and the protocol. This note has the state, the reasons and the rejected options.
 
 ## State
 
@@ -8,8 +8,8 @@
 | --- | --- |
 | `check` | built: API, client, command, and a test of the gateway's frames (`end_to_end/check.rs`) |
 | `void_if_failed`, `voidable`, `void`, `finality` | built: API, client, commands, `bench --void-fraction`, `curlew-sim --voids` |
-| `exposure` | built: `GET /v1/days/{date}/headroom`, client, command; see [docs/totals.md](../docs/totals.md#exposure-during-the-day) |
-| the Python client | built: `clients/python`; see [docs/python-client.md](../docs/python-client.md) |
+| `exposure` | built: `GET /v1/days/{date}/headroom`, client, command; see [docs/totals.md](../docs/guides/totals.md#exposure-during-the-day) |
+| the Python client | built: `clients/python`; see [docs/python-client.md](../docs/guides/python-client.md) |
 | returns, ISO 20022 bodies in the API | built: see [returns.md](returns.md) |
 
 ## Where the code is

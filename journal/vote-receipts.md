@@ -11,7 +11,7 @@ delays (δ) and 2 waits for a block. Holders already sent their votes to every l
 | --- | --- | --- |
 | Serve on 4 votes. | 9δ, 1 wait | Rejected: it is the bug above. |
 | Have 4 holders store the votes at once. | 11δ, 1 wait | Not built: a round trip from the gateway, and a further commit and signature checks at each holder. |
-| **Witnesses store the votes from the reports, and send receipts.** | 10δ, 1 wait | Chosen. [docs/protocol.md](../docs/protocol.md#vote-receipts) has the rules. |
+| **Witnesses store the votes from the reports, and send receipts.** | 10δ, 1 wait | Chosen. [docs/protocol.md](../docs/internals/main-path.md#vote-receipts) has the rules. |
 | Also draw a committee for each submission, during its ordering. | 7δ, 1 wait | Rejected on paper. Its threshold signature and challenges cost about 225 µs a payment, and it loses the lanes. |
 | Also draw in timed rounds, outside the ordering block. | 9δ, 2 waits | Rejected on paper; see below. |
 
@@ -90,7 +90,7 @@ without its votes, and so without a certificate. And after a power loss from whi
 
 The order of the writes fixes the first fault. An index that lacks the verdict gets the ordering from a ledger node, and the votes from the witnesses.
 
-The second was [already a stated limit](../docs/security.md#when-a-gateway-gives-no-answer) for recorded verdicts, which wait for no flush either. It now also covers a verdict that is served in the first 2 s
+The second was [already a stated limit](../docs/reference/security.md#when-a-gateway-gives-no-answer) for recorded verdicts, which wait for no flush either. It now also covers a verdict that is served in the first 2 s
 of a stall. Without receipts, the restarted gateway answers 503 in that same run, and the client has not seen the verdict.
 
 ## Limits

@@ -20,7 +20,7 @@ benchmarks/breakdown.py report *.json
 
 | resource | least that 20,000 payments a second need | how it is counted |
 | --- | --- | --- |
-| latency | 90 ms | 6 one-way delays (δ): 1 to a leader, 3 to order, 1 to accept and 1 to store the votes. No protocol with [these promises](../docs/security.md#promises) is known to need fewer. |
+| latency | 90 ms | 6 one-way delays (δ): 1 to a leader, 3 to order, 1 to accept and 1 to store the votes. No protocol with [these promises](../docs/reference/security.md#promises) is known to need fewer. |
 | latency, with shares dealt after the draw | 170 ms | 10δ with [vote receipts](vote-receipts.md), and half of a block interval |
 | CPU | about 5 of the 160 cores | an estimate of 240 µs a payment, from the unit costs of the proof, TLS, signatures and syncs |
 | network | 150 MB/s from the busiest gateway | a quarter of the payments, with 30 KB of shares each |

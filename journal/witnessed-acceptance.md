@@ -9,7 +9,7 @@ round trip of 30 ms, a crossing takes 140 to 160 ms.
 ## Decision
 
 Ledger nodes give receipts for the acknowledgements that they have synced, and a quorum of seals must precede a
-refusal ([the protocol](../docs/protocol.md#witnessed-acceptance)). From a holder's commit to its quorum of
+refusal ([the protocol](../docs/internals/main-path.md#witnessed-acceptance)). From a holder's commit to its quorum of
 receipts took 56 ms at 20,000/s, of which 30 are distance. The rest is the wait for the slowest of 7 holders
 and the witnesses' sync.
 

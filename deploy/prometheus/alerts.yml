@@ -1,4 +1,4 @@
-# Prometheus alert rules. See docs/monitoring.md.
+# Prometheus alert rules. See docs/operations/monitoring.md.
 groups:
   - name: curlew
     rules:

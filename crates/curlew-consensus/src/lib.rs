@@ -8,7 +8,7 @@
 //! | `sync` | requests between nodes for blocks, signatures and snapshots |
 //! | `storage` | the archive and the snapshots on disk |
 //!
-//! `docs/consensus.md` describes the protocol.
+//! `docs/internals/consensus.md` describes the protocol.
 
 mod block;
 #[cfg(feature = "byzantine")]

@@ -1,4 +1,4 @@
-//! Fault tests of real clusters, described in `docs/fault-tests.md`.
+//! Fault tests of real clusters, described in `docs/internals/fault-tests.md`.
 
 pub mod disk;
 mod operator;

@@ -1,4 +1,4 @@
-//! Readers for payment, balance, limit, member and sanctions files, described in `docs/input-files.md`.
+//! Readers for payment, balance, limit, member and sanctions files, described in `docs/reference/input-files.md`.
 //!
 //! Every reader recognizes the format from the content. An [`InputError`] names the file, line and
 //! field, and never holds an amount or a party of a payment.

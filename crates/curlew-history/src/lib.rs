@@ -1,7 +1,7 @@
 //! A record of what clients sent and received, and its check against the network's promises.
 //!
 //! The checker knows nothing but the [`Record`]s, so it judges a real cluster and the simulator
-//! alike. `docs/simulation.md` lists the checks. A history holds payments in plaintext.
+//! alike. `docs/internals/simulation.md` lists the checks. A history holds payments in plaintext.
 
 mod advices;
 mod checkpoints;

@@ -1,7 +1,7 @@
 //! The rules that the approvals of all motions and policy changes follow.
 //!
 //! A change gives values to *subjects*. A firm has one pending approval for each subject, and firms agree
-//! if they change the same subjects to the same values. `docs/protocol.md` specifies the rules.
+//! if they change the same subjects to the same values. `docs/internals/protocol.md` specifies the rules.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,7 +1,7 @@
 //! Counts the shares that each auditor has received, so that it can compare its disk with the ledger.
 //!
 //! The ledger does not know the old holders of a moved row, so it never subtracts a share. The store
-//! counts in the same way. See `docs/storage.md`.
+//! counts in the same way. See `docs/internals/storage.md`.
 
 use std::ops::Range;
 

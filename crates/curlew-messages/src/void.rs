@@ -1,4 +1,4 @@
-//! Voids, which keep accepted payments out of the daily totals. `docs/voids.md` specifies them.
+//! Voids, which keep accepted payments out of the daily totals. `docs/guides/voids.md` specifies them.
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::{BarReason, Finality, MemberId, Outcome};

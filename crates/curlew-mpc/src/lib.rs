@@ -7,7 +7,7 @@
 //!
 //! A [`Session`] runs many *lanes* in lockstep, each with its own committee. All parties of a
 //! session must make the same calls in the same order, and the 7 parties of a lane must supply
-//! equally many values for it. `docs/mpc.md` specifies the protocol.
+//! equally many values for it. `docs/internals/mpc.md` specifies the protocol.
 
 mod arithmetic;
 mod circuits;

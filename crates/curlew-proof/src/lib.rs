@@ -1,7 +1,7 @@
 //! Commitments, verifiable shares and the joint evaluation of the per-transaction rules.
 //!
 //! A dealer shares a payment and a witness over 7 seats and proves the rules' outcome with a fully
-//! linear proof (Boneh, Boyle, Corrigan-Gibbs, Gilboa and Ishai 2019). `docs/proof.md` specifies
+//! linear proof (Boneh, Boyle, Corrigan-Gibbs, Gilboa and Ishai 2019). `docs/internals/proof.md` specifies
 //! the construction. The crate does no I/O and draws no randomness.
 //!
 //! | step | role | call |

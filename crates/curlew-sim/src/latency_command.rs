@@ -9,7 +9,7 @@ use curlew_sim::{Config, DiskState, Fault, LinkConditions, Load, PausePattern, S
 
 const FAULT_DELAY_MS: u64 = 2000;
 
-/// The defaults are the network of docs/performance.md.
+/// The defaults are the network of docs/operations/performance.md.
 #[derive(Args)]
 pub struct LatencyArguments {
     /// Payments per second.

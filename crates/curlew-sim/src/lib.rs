@@ -3,7 +3,7 @@
 //! Auditors, gateways and ledger nodes are the production code, with real proofs and
 //! signatures. Links, disks, clocks, Simplex's votes and clients are models in virtual time, and one
 //! seed fixes all of them. [`run_seed`] draws a network and a fault schedule; a test scripts its own with
-//! [`Simulation`]. `docs/simulation.md` describes the models and the checks.
+//! [`Simulation`]. `docs/internals/simulation.md` describes the models and the checks.
 
 #![cfg(feature = "byzantine")]
 

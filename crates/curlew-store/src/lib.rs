@@ -2,7 +2,7 @@
 //!
 //! An item is a `u64` key with opaque bytes. It is *open* from [`ShareStore::put`] until it is
 //! removed or archived. Open items live in the intake log, whose segments are erased within
-//! seconds. The rows that outlive a verdict live in the [`DiskVault`]. `docs/storage.md` describes
+//! seconds. The rows that outlive a verdict live in the [`DiskVault`]. `docs/internals/storage.md` describes
 //! the formats and guarantees.
 
 mod attachment;

@@ -1,7 +1,7 @@
 //! The vault: the rows that an auditor keeps after their verdicts.
 //!
 //! The root lists partitions, a partition's manifest lists chunks, and a chunk's key trees give the
-//! keys of its rows. Nothing of a partition stays in memory. `docs/storage.md` has the formats.
+//! keys of its rows. Nothing of a partition stays in memory. `docs/internals/storage.md` has the formats.
 
 mod blob;
 mod changes;

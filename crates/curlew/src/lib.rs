@@ -1,4 +1,4 @@
-//! The `curlew` command line, described in `docs/cli.md`. Tests use [`cluster`] to control nodes.
+//! The `curlew` command line, described in `docs/reference/cli.md`. Tests use [`cluster`] to control nodes.
 
 #![warn(clippy::print_stderr, clippy::print_stdout)]
 

@@ -5,7 +5,7 @@ the ledger nodes were restarted. In two runs, 33 of 215 and 18 of 262 payments t
 
 **Cause.** The gateway reported an acceptance from memory. Its disk had the payment's position 0.6 to 2 s later, and likewise the event or the votes that restarted holders need.
 
-**Fix** ([docs/protocol.md](../../../docs/protocol.md#reported-acceptances)). The dealing process calls the payment `pending` until it serves the verdict, or the index has completed the flush of the certified
+**Fix** ([docs/protocol.md](../../../docs/internals/main-path.md#reported-acceptances)). The dealing process calls the payment `pending` until it serves the verdict, or the index has completed the flush of the certified
 acceptance. Afterwards all 296 payments of two such runs had their verdicts in the response.
 
 | option | why not |

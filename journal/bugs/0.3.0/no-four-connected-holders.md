@@ -8,7 +8,7 @@ no checkpoint completed in the simulator, and a refresh left a row with 6 holder
 **Cause.** Jobs needed a connection between every pair. If a row's 6 holders are the ends of 3 disjoint broken links, every vertex cover
 leaves 3, and with 7 firms no cover leaves a committee.
 
-**Fix.** [Tunnels](../../../docs/architecture.md#tunnels) below the auditor's state machine, for answers as well as jobs.
+**Fix.** [Tunnels](../../../docs/internals/architecture.md#tunnels) below the auditor's state machine, for answers as well as jobs.
 
 | option | result |
 | --- | --- |

@@ -6,7 +6,7 @@ the same bug, with the dealing process dead or running.
 **Cause.** Holders sent their votes only to the process that dealt. Another one asked only for stored votes, only with a complete index, which needs a block, and
 served only the ledger's record. The certified acceptance, which restarted holders need, was in the dealing process's memory.
 
-**Fix** ([docs/protocol.md](../../../docs/protocol.md#served-verdicts)). Queries start before the session opens, and a holder's reply has its own vote. Any process counts those,
+**Fix** ([docs/protocol.md](../../../docs/internals/main-path.md#served-verdicts)). Queries start before the session opens, and a holder's reply has its own vote. Any process counts those,
 has them stored by the dealing process's code, and serves the verdict. Every process writes overdue acceptances to its index and relays them.
 
 That needed two further changes:

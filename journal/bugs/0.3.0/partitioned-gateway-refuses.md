@@ -4,7 +4,7 @@
 
 **Cause.** The other nodes still reached those auditors, so nothing suspended them. With 3 of 12 firms cut off, 64% of the committees lacked two holders, and three such draws refused the payment.
 
-**Fix.** The gateway runs the auditors' router. A deal for an auditor without a connection takes a [tunnel](../../../docs/architecture.md#tunnels) through another auditor, and is repeated when that opens.
+**Fix.** The gateway runs the auditors' router. A deal for an auditor without a connection takes a [tunnel](../../../docs/internals/architecture.md#tunnels) through another auditor, and is repeated when that opens.
 Only deals do: a relay names the sender, and could attribute a request to another process with the same key.
 
 | option | why not |

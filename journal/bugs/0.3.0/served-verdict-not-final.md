@@ -8,7 +8,7 @@ and a write-off erased it.
 
 **Cause.** The gateway served a verdict whose 4 signatures existed only in its memory.
 
-**Fix** ([docs/protocol.md](../../../docs/protocol.md#served-verdicts)). The gateway serves the ledger's record, and relays the votes if that is late.
+**Fix** ([docs/protocol.md](../../../docs/internals/main-path.md#served-verdicts)). The gateway serves the ledger's record, and relays the votes if that is late.
 After 2 s without it, 4 holders store the votes first, and relay them too. Another process asks the holders before it says `pending`.
 The value `unknown` was deleted, and [later restored for listings](pending-payment-ends-listing.md), where the limit below is fixed too.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only holders stored the votes. Ledger nodes had them in memory at most, and the gateway's index had the verdict up to 2 s later, without its signatures.
 
-**Fix** ([docs/protocol.md](../../../docs/protocol.md#served-verdicts)). The gateway also sends the votes to every ledger node, which syncs them to its witness log and submits them
+**Fix** ([docs/protocol.md](../../../docs/internals/main-path.md#served-verdicts)). The gateway also sends the votes to every ledger node, which syncs them to its witness log and submits them
 once blocks follow. It writes them to its own index too, with an immediate flush, and a later process relays those. It serves the verdict when 4 holders and `f + 1` ledger
 nodes have confirmed, or 1 s after the holders. Every quorum that resumes the ledger has one of `f + 1` nodes.
 

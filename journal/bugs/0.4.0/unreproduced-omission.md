@@ -12,7 +12,7 @@ The mode was most likely the default one, which `update_is_never_older_than_an_e
 | a refresh that loses all fragments, during 40 restarts of one auditor; only the plans were checked | 263 | 0 |
 
 **Hypothesis,** not confirmed. The seed restarts 5 auditors, and neither auditor of 16's firm has a fault. A simulated connection's start can take 20 times the
-link delay, so a restarted auditor can report one peer as unreachable. A retry then omits [a cover](../../../docs/resharing.md#broken-links), which can be that peer, while `check_omissions`
+link delay, so a restarted auditor can report one peer as unreachable. A retry then omits [a cover](../../../docs/internals/resharing.md#broken-links), which can be that peer, while `check_omissions`
 excuses only the restarted end. In the last search, 2 plans gave no seat to the restarted auditor and to 1 or 2 others, but omitted only the restarted one as a holder.
 
 If so, the ledger acts as documented, and the check should excuse the peers that a restarted auditor has reported.

@@ -3,7 +3,7 @@
 //! A row for a wrong day replaces the member's true statement. Banks begin their day at any hour, write
 //! times in any zone, and date balances by several conventions, so two files with equal dates can be of
 //! different days. A statement whose dates disagree therefore gets its days from the user, and the file only
-//! checks them. `docs/input-files.md` states the rule.
+//! checks them. `docs/reference/input-files.md` states the rule.
 
 use std::collections::BTreeMap;
 

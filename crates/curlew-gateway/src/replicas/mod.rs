@@ -1,7 +1,7 @@
 //! The cooperation of a member's gateway processes: any of them takes any request, each owns some
 //! [shards](curlew_messages::shards), and the others take those over when it fails or stops.
 //!
-//! See docs/gateway-replicas.md and journal/gateway-replicas.md.
+//! See docs/operations/gateway-replicas.md and journal/gateway-replicas.md.
 
 mod advices;
 mod coordinator;

@@ -2,7 +2,7 @@
 //!
 //! An ordered transaction that waits in a queue runs into the ledger's deadline, and its work is
 //! lost. The window therefore follows the queueing delay of acceptance, and excess load waits
-//! uncommitted. See docs/protocol.md#congestion-control and journal/congestion-control.md.
+//! uncommitted. See docs/internals/protocol.md#congestion-control and journal/congestion-control.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

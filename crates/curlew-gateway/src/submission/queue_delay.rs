@@ -1,7 +1,7 @@
 //! Overload control: whether the queue in front of the congestion window takes further requests.
 //!
 //! The queue's delay is estimated from its length and its departure rate. The age of its oldest payment
-//! would show an overload only after too many were admitted. See docs/protocol.md#overload and
+//! would show an overload only after too many were admitted. See docs/internals/protocol.md#overload and
 //! journal/overload.md.
 
 /// While the gateway is overloaded, it admits a request only if the queue's delay is at most this.

@@ -1,4 +1,4 @@
-//! An auditor's part of a checkpoint, which `docs/daily-rules.md` specifies.
+//! An auditor's part of a checkpoint, which `docs/reference/daily-rules.md` specifies.
 //!
 //! Every participant adds up its weighted shares of the new flows and of the previous totals, and
 //! deals the sums to a freshly drawn committee. After the freeze it deals its terms of the runs, with

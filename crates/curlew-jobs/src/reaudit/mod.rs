@@ -1,5 +1,5 @@
 //! An auditor's part in a re-audit job: it claims its rows, evaluates each with the row's own
-//! committee, and signs the verdicts. `docs/re-audits.md` specifies both kinds of job.
+//! committee, and signs the verdicts. `docs/reference/re-audits.md` specifies both kinds of job.
 
 mod authentication;
 mod baseline;

@@ -10,7 +10,7 @@ use crate::harness::{Execution, TestCluster, wait_until};
 const DOCUMENTS: [&str; 3] = [
     include_str!("../../../../deploy/prometheus/alerts.yml"),
     include_str!("../../../../deploy/grafana/dashboard.json"),
-    include_str!("../../../../docs/monitoring.md"),
+    include_str!("../../../../docs/operations/monitoring.md"),
 ];
 
 #[test]

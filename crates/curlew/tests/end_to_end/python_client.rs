@@ -24,7 +24,7 @@ fn schemas_match_the_openapi_document_and_the_example_closes_a_day_after_a_failo
         .expect_success();
     let expected = fs::read_to_string(format!("{DIRECTORY}/curlew_client/schemas.py")).unwrap();
     let actual = run_script(&cluster, "generate_schemas.py", &[]);
-    assert!(actual == expected, "regenerate schemas.py as docs/python-client.md describes");
+    assert!(actual == expected, "regenerate schemas.py as docs/guides/python-client.md describes");
 
     cluster.run_command("cluster stop m01").expect_success();
     cluster.run_command("schedule set --statement-window 1h").expect_success();

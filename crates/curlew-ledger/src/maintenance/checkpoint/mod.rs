@@ -1,6 +1,6 @@
 //! Checkpoints on the ledger. Each adds a settled range of flows to the secret-shared totals of the
 //! open dates, and has a freshly drawn committee evaluate the daily rules on them.
-//! `docs/daily-rules.md` specifies the protocol.
+//! `docs/reference/daily-rules.md` specifies the protocol.
 
 mod attempt;
 mod corruption;

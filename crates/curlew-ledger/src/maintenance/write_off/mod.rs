@@ -1,5 +1,5 @@
 //! Writes off transactions that have lost their holders, so that checkpoints continue without them.
-//! `docs/write-offs.md` specifies the protocol.
+//! `docs/operations/write-offs.md` specifies the protocol.
 
 mod census;
 

@@ -1,4 +1,4 @@
-//! The dates whose totals the auditors hold for the members, which `docs/totals.md` specifies.
+//! The dates whose totals the auditors hold for the members, which `docs/guides/totals.md` specifies.
 //!
 //! For each such date, every member has a *member vector*: what it sent and received, followed by an
 //! authenticator that a committee computed. Later checkpoints copy the vectors like any other total.
