@@ -159,3 +159,7 @@ A further run of 510d02e2 has no result, because the script stopped its network 
 
 Shorter blocks gain nothing clear. `audit_evaluation` had a p99 of 80 ms on every machine, against 35 to 43 before the answer key for each batch.
 Without payments, a refresh of 540,000 rows took 15.7 s, perhaps beside the rest of the paced one.
+
+## Commit 6daefc9e
+
+On the same 21 machines: how does this commit compare with 05534e60 in alternating runs, what do faults cost, and does it sustain 50,000 a second?
