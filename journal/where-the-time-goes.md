@@ -157,9 +157,39 @@ A further run of 510d02e2 has no result, because the script stopped its network 
 
 \* The machine of the busiest member's gateway lost over 25% of its time. That one thread serves 27% of the payments, and nothing can route around it.
 
-Shorter blocks gain nothing clear. `audit_evaluation` had a p99 of 80 ms on every machine, against 35 to 43 before the answer key for each batch.
+Shorter blocks gain nothing clear. `audit_evaluation` had a p99 of 80 ms on every machine, against 35 to 43 before. That was a fault of the metric, which ff404e76 fixed after these runs and the next.
 Without payments, a refresh of 540,000 rows took 15.7 s, perhaps beside the rest of the paced one.
 
 ## Commit 6daefc9e
 
 On the same 21 machines: how does this commit compare with 05534e60 in alternating runs, what do faults cost, and does it sustain 50,000 a second?
+
+These are alternating runs of 20 s at 20,000/s, each on a new network after a warm-up of 7 s. Each build ran its own `bench`. No verdict was wrong or missing.
+
+| build | p50, ms | p99, ms | p99 of the warm-up | nodes running, cores | stolen from the median and the worst machine |
+| --- | --- | --- | --- | --- | --- |
+| 05534e60 | 440 | 608 | 932 | 37.7 | 0%, 21% |
+| 6daefc9e | 301 | 399 | 1,481 | 26.5 | 1%, 27% |
+| 05534e60 | 447 | 588 | 1,128 | 37.7 | 1%, 24% |
+| 6daefc9e | 288 | 357 | 1,115 | 26.5 | 1%, 15% |
+| 05534e60 | 499 | 754 | 1,049 | 38.8 | 3%, 23% |
+| 6daefc9e | 292 | 589 | 1,327 | 26.1 | 3%, 45% |
+
+The p99 is 0.61 to 0.78 of the preceding run's, and the CPU 0.67 to 0.70. **On quiet hosts the p99 is not halved;** the ratio of 0.19 to 0.45 above came from the baseline's backlog on busy ones.
+A cold start is no faster than the baseline's, and slower in two runs.
+
+| further load, one run each | p50, ms | p99, ms | worst second's p99 |
+| --- | --- | --- | --- |
+| 3 firms are killed | 316 | 794 | 983 |
+| one firm is killed, and one runs 20% of the time | 307 | 653 | 774 |
+| 50,000/s for 20 s | 550 | 14,574 | 14,877 |
+
+At 50,000/s, 8,491 payments had no verdict within the timeout of 15 s, with 1,450 requests answered by 429. No machine was over 56% busy. The slowest was that of the busiest member,
+whose one gateway process, with `thread_count = 1`, had to take 13,500 payments a second. More threads or replicas for it were not tried.
+
+| stage of the second run of 6daefc9e | `queue` | `ordering` | `proof` | `audit` | `audit_delivery` | `audit_storage` | `audit_acceptance` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p50, ms | 1 | 120 | 5 | 139 | 13 | 9 | 58 |
+| p99, ms | 6 | 150 | 19 | 187 | 57 | 30 | 99 |
+
+The p50 alone is above the goal of 250 ms for the p99, so the path must lose hops; trimming the tail cannot reach it.
