@@ -37,3 +37,22 @@ The same comparison for df79f6f9, on another machine of that kind, with `580:6:0
 
 The baseline saturates this machine at 20,000/s and the new build does not, so much of the gain in latency there is headroom. The column for 400/s shows the shorter path alone.
 Bytes fell by more than the proof shrank, probably because substitutes get few shares without saturation.
+
+## Commit 6daefc9e
+
+The same comparison, on another machine of that kind. No verdict was wrong or missing, and no payment was refused.
+
+| commit | idle cores | 580/s, cores | 20,000/s | CPU, µs | KB | 20,000/s at 30 ms | 400/s at 30 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 05534e60 | 1.87 | 9.8 | 3,295 / 7,528 (84) | 1,391 | 50.1 | 2,888 / 7,029 (61) | 310 / 357 (5) |
+| 6daefc9e | 0.57 | 6.2 | 106 / 159 (3) | 975 | 36.2 | 275 / 341 (1) | 203 / 235 (0) |
+| 05534e60 | 1.64 | 9.1 | 721 / 2,576 (39) | 1,423 | 53.5 | 1,095 / 2,171 (5) | 298 / 332 (1) |
+| 6daefc9e | 0.55 | 6.2 | 103 / 167 (4) | 955 | 36.3 | 275 / 339 (1) | 204 / 235 (0) |
+| 05534e60 | 1.60 | 8.7 | 544 / 1,535 (5) | 1,432 | 53.7 | 869 / 1,473 (1) | 297 / 330 (0) |
+| 6daefc9e | 0.52 | 6.0 | 96 / 144 (0) | 904 | 36.3 | 267 / 334 (0) | 202 / 231 (0) |
+
+Only the last pair has similar stolen time. The median CPU without distance is 67% of the baseline's, **as it was for df79f6f9**: the small gains of
+[the gateways](gateway-profile.md), [the ledger nodes](ledger-cost.md) and [all roles](shared-costs.md) do not show in that ratio. At 30 ms the median is 1,012 µs against 1,511, also 67%.
+All three profiles are flat, so half needs fewer messages for each block, not faster code.
+
+**Bytes rose from 34.5 to 36.3 KB, above the target of 35.** The likely cause is [the answer key for each batch](latency-tail.md); it was not measured alone.
