@@ -42,6 +42,6 @@ Commit 6daefc9e against the baseline, in 3 alternating runs [on one machine](cos
 | voids | Built, with returns and ISO 20022 in the API. The p99 with voids needs an unsaturated host. A pacs.004 without a UETR [needs the advice's id](returns.md). |
 | evidence | Not started. |
 | structure | Not done: `ReadView`, the gateway's import cycles, the cut of the manual (93,000 words; the README has 785), a reviewer's trace, `cargo install --git`. |
-| final check | [Some checks](testers-0.4.0.md#checks-that-curlew-history-lacked) are not in the repository. No history was checked at 20,000/s. [Seven groups of tests](changed-tests-review-0.4.0.md) are weaker than before, after a review; the latest are the margin of `configured_uplink_rate_orders_a_burst_*` and the bound on a witness's wait. |
+| final check | [Some checks](testers-0.4.0.md#checks-that-curlew-history-lacked) are not in the repository. No history was checked at 20,000/s. Of 1,340 new seeds in 6 modes, one failed: K11, which has that seed as its test and no scripted scenario yet. Its cause is inferred from the history, and may be a check that is stricter than the promise. [Seven groups of tests](changed-tests-review-0.4.0.md) are weaker than before, after a review; the latest are the margin of `configured_uplink_rate_orders_a_burst_*` and the bound on a witness's wait. |
 
 A change of the protocol redraws every simulated committee. Run `jobs`, `scenarios` and `seeds` after the last rebase. `checkpoint::slow_links` has thin margins.
