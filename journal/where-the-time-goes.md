@@ -193,3 +193,8 @@ whose one gateway process, with `thread_count = 1`, had to take 13,500 payments 
 | p99, ms | 6 | 150 | 19 | 187 | 57 | 30 | 99 |
 
 The p50 alone is above the goal of 250 ms for the p99, so the path must lose hops; trimming the tail cannot reach it.
+
+## More threads and processes for the busiest members
+
+Questions for separate machines, since one machine of 32 cores is saturated by 35,000 payments a second: does the busiest gateway's `thread_count` make the tail at 20,000 a second,
+do replicas for the busiest members sustain 50,000 and 100,000, what do 2% of voids add to the p99, and what is the p99 at a round trip of 100 ms?
