@@ -53,7 +53,7 @@ A sweep of 100 seeds with a slowest time of 59 s did not show that a bound of 60
 
 ## Upgrades and voids, as their operators use them
 
-A model that wrote none of them followed [the upgrade procedure](../docs/operations/deployment.md#upgrades) and [the member guide](../docs/guides/member-guide.md) on real processes: 10 firms from
+A model that wrote none of them followed [the upgrade procedure](../docs/operations/upgrades.md) and [the member guide](../docs/guides/member-guide.md) on real processes: 10 firms from
 `curlew init`, each with its own `--config`, and 2 to 4 members at about 30 payments a second each. The host was overloaded, so gaps between verdicts were not judged.
 
 | runs | faults | result |
