@@ -45,7 +45,11 @@ pub(crate) fn check_deadlines(facts: &Facts<'_>, report: &mut Report) {
     }
     let mut listing_ends = BTreeMap::<u64, Vec<_>>::new();
     for listing in facts.listings.iter().filter(|listing| listing.page.next == listing.from) {
-        if let Some((&position, _)) = facts.observations.range(listing.from..).next() {
+        let Some((&position, _)) = facts.observations.range(listing.from..).next() else {
+            continue;
+        };
+        // A listing ends before an undecided position, which only a quorum of ledger nodes can refuse.
+        if position == listing.from || has_ledger_quorum(facts, get_window(listing.time.start_ms)) {
             listing_ends
                 .entry(position)
                 .or_default()
@@ -75,6 +79,34 @@ pub(crate) fn check_deadlines(facts: &Facts<'_>, report: &mut Report) {
     }
 }
 
+/// Returns the timeout that ends at `end_ms`.
+fn get_window(end_ms: u64) -> Interval {
+    Interval { start_ms: end_ms.saturating_sub(VERDICT_TIMEOUT_MS), end_ms }
+}
+
+/// Whether the ledger has no stall in `window`, and at no time more than `f` faulty nodes.
+fn has_ledger_quorum(facts: &Facts<'_>, window: Interval) -> bool {
+    let firms = &facts.genesis.firms;
+    let mut node_faults = Vec::new();
+    for &(time, fault) in facts.faults.iter().filter(|(time, _)| time.overlaps(window)) {
+        match fault {
+            Fault::LedgerStall => return false,
+            Fault::Unreachable(node)
+            | Fault::Crash(node)
+            | Fault::DiskLoss(node)
+            | Fault::Byzantine(node) => {
+                node_faults.extend(node.strip_suffix("-ledger").map(|firm| (time, firm)));
+            }
+        }
+    }
+    // The number of faulty nodes is highest at the start of a fault.
+    node_faults.iter().all(|&(Interval { start_ms, .. }, _)| {
+        let active =
+            node_faults.iter().filter(|(it, _)| (it.start_ms..=it.end_ms).contains(&start_ms));
+        3 * BTreeSet::from_iter(active.map(|(_, firm)| firm)).len() < firms.len()
+    })
+}
+
 /// Returns the gateways and times at which the verdict was missing.
 fn list_absences<'a>(observations: &[Observation<'a>], end_ms: u64) -> Vec<(&'a str, u64)> {
     // A client that waits for the verdict sees it missing until the response arrives.
@@ -95,7 +127,7 @@ impl AcceptedTransaction<'_> {
         if time_ms <= self.accepted_ms + VERDICT_TIMEOUT_MS {
             return false;
         }
-        let window = Interval { start_ms: time_ms - VERDICT_TIMEOUT_MS, end_ms: time_ms };
+        let window = get_window(time_ms);
         let lifetime = Interval { start_ms: self.submitted_ms, end_ms: time_ms };
         // Only the sender's gateway counts the votes without the ledger.
         let needs_ledger =

@@ -178,11 +178,3 @@ fn early_void_is_detected() {
         (0..12).map(|it| curlew_sim::run_voided_seed(it, Some(PlantedBug::EarlyVoid)));
     assert!(results.any(|it| it.violations.iter().any(|it| it.invariant == History(OneFinality))));
 }
-
-/// In a ledger stall of 200 s, a replica's listing from position 21 is empty. A lookup and a listing from
-/// position 40 have that position's verdict.
-#[test]
-#[should_panic(expected = "m01-g2 shows no verdict")]
-fn known_issue_listing_reaches_an_own_verdict_in_a_long_ledger_stall() {
-    assert_eq!(run_replicated_seed(700_155).violations, []);
-}

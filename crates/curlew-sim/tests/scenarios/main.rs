@@ -28,6 +28,7 @@ mod late_deals;
 mod late_members;
 mod ledger;
 mod ledger_server;
+mod listings;
 mod liveness;
 mod lost_acknowledgements;
 mod member_removal;
