@@ -3,11 +3,11 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use curlew_messages::certificate::{DailyCertificate, ReauditCertificate};
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::codec;
 use curlew_messages::entry::EntryBody;
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, Request, Rule, RuleVersion};
+use curlew_messages::maintenance::reaudit::{Request, Rule, RuleVersion};
 use curlew_messages::maintenance::{MaintenanceEvent, Motion};
 use curlew_sim::{Config, Fixture, Simulation};
 

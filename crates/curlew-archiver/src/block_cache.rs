@@ -9,9 +9,8 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_indexer::index::BatchRecord;
-use curlew_messages::block::{Batch, BlockResult, Event};
+use curlew_messages::block::{Batch, BlockResult, Event, extract_records};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
-use curlew_messages::evidence::extract_records;
 use curlew_messages::{Network, codec};
 
 use crate::builder::{BlockSource, read_block, read_entries};

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use curlew_indexer::replay::Replay;
 use curlew_messages::Network;
 use curlew_messages::block::{CertifiedBlock, Event, Header, SignedResult};
+use curlew_messages::certificate::VoteRequest;
 use curlew_messages::codec::Stored;
-use curlew_messages::maintenance::reaudit::{Recorded, VoteRequest};
+use curlew_messages::maintenance::reaudit::Recorded;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use curlew_messages::segment::{
     Floor, MAX_SEGMENT_BLOCK_COUNT, SegmentEvent, SegmentHeader, hash_accumulator_leaf,

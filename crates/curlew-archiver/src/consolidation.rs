@@ -8,7 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_messages::message::{Message, Outbox};
-use curlew_messages::segment::{Endorsement, RowVerdict};
+use curlew_messages::report::RowVerdict;
+use curlew_messages::segment::Endorsement;
 use curlew_messages::{AuditorId, Network, NodeId};
 use curlew_segments::History;
 

@@ -10,9 +10,8 @@ use curlew_indexer::index::Index;
 use curlew_messages::block::{PolicyId, SignedResult};
 use curlew_messages::history_query::HistoryQuery;
 use curlew_messages::message::MAX_BLOCK_COUNT;
-use curlew_messages::segment::{
-    BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT, SubjectQuery,
-};
+use curlew_messages::segment::{BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT};
+use curlew_messages::segment_requests::SubjectQuery;
 use curlew_messages::{Network, NodeId};
 use curlew_segments::{BlobSource, History, Key, may_read_blob, verify_blob};
 use parking_lot::Mutex;

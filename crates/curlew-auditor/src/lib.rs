@@ -45,7 +45,7 @@ use curlew_follower::{FIRST_HEIGHT, Follower, VoteRelay};
 use curlew_messages::answer_key::KeyInterpolator;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
-use curlew_messages::segment::SegmentReply;
+use curlew_messages::segment_requests::SegmentReply;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
 

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use curlew_messages::block::CertifiedEvent;
+use curlew_messages::certificate::BatchProof;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{
-    BatchProof, CertifiedSegment, MAX_BATCH_PROOF_COUNT, SegmentRequest, SettledBatch,
-};
+use curlew_messages::segment::{CertifiedSegment, SettledBatch};
+use curlew_messages::segment_requests::{MAX_BATCH_PROOF_COUNT, SegmentRequest};
 use curlew_messages::{FirmId, NodeId};
 
 use crate::Auditor;

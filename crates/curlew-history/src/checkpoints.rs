@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayStatus, Verdict};
-use curlew_messages::maintenance::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
+use curlew_messages::certificate::DailyCertificate;
+use curlew_messages::maintenance::checkpoint::{DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::SettlementDate;
 

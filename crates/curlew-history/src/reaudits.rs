@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_messages::certificate::FinalVerdict;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
+use curlew_messages::certificate::{FinalVerdict, ReauditCertificate};
+use curlew_messages::maintenance::reaudit::Rule;
 use curlew_rules::{Payment, Policy};
 
 use crate::facts::{AcceptedPayments, Facts};

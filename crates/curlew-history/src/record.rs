@@ -7,10 +7,9 @@ use curlew_api::{
     AdviceReceipt, DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus,
     ProblemKind, Transaction, VerdictPage,
 };
-use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::certificate::{DailyCertificate, ReauditCertificate, TransactionCertificate};
 use curlew_messages::genesis::{Auditor, Genesis};
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
+use curlew_messages::maintenance::reaudit::Rule;
 use curlew_rules::{PaymentRecord, SettlementDate, StatementRecord};
 use serde::{Deserialize, Serialize};
 

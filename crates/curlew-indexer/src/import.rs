@@ -8,7 +8,8 @@ use std::io;
 
 use bytes::Bytes;
 use curlew_messages::codec::Stored;
-use curlew_messages::segment::{BlobId, CertifiedSegment, MAX_BLOB_COUNT};
+use curlew_messages::segment::{BlobId, CertifiedSegment};
+use curlew_messages::segment_requests::MAX_BLOB_COUNT;
 use curlew_rules::MemberId;
 use curlew_segments::{Key, MemberChunk, MemberLog, TreeCursor, create_data_error, parse_value};
 

@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
-use curlew_messages::segment::{SegmentHeader, SubjectQuery};
+use curlew_messages::segment::SegmentHeader;
+use curlew_messages::segment_requests::SubjectQuery;
 use curlew_rules::{DayStatus, MemberId, SettlementDate};
 use curlew_segments::{History, Key, MemberLog, create_data_error};
 use serde::{Deserialize, Serialize};

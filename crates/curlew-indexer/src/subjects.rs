@@ -40,7 +40,7 @@ impl Subject {
     }
 }
 
-/// The replies of ledger nodes to one [`SubjectQuery`](curlew_messages::segment::SubjectQuery).
+/// The replies of ledger nodes to one [`SubjectQuery`](curlew_messages::segment_requests::SubjectQuery).
 #[derive(Default)]
 pub struct ChunkReplies(BTreeMap<FirmId, Vec<u64>>);
 

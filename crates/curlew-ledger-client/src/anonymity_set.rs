@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
-use curlew_messages::maintenance::reaudit::VoteRequest;
+use curlew_messages::certificate::VoteRequest;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{SegmentReply, SegmentRequest};
+use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
 use curlew_messages::{IndexSet, NodeId, codec};
 use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;

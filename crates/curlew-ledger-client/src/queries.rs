@@ -7,9 +7,10 @@ use std::time::Duration;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::Digest;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, SignedResult};
+use curlew_messages::certificate::VoteRequest;
 use curlew_messages::codec;
 use curlew_messages::evidence::Evidence;
-use curlew_messages::maintenance::reaudit::{Recorded, SignedVerdicts, VoteRequest};
+use curlew_messages::maintenance::reaudit::{Recorded, SignedVerdicts};
 use curlew_messages::message::{EvidenceRequest, Message};
 
 use crate::LedgerClient;

@@ -11,9 +11,8 @@ use curlew_indexer::subjects::ChunkReplies;
 use curlew_messages::certificate::{Certificate, TransactionCertificate};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{
-    BlobId, CertifiedSegment, Floor, SegmentReply, SegmentRequest, SubjectQuery,
-};
+use curlew_messages::segment::{BlobId, CertifiedSegment, Floor};
+use curlew_messages::segment_requests::{SegmentReply, SegmentRequest, SubjectQuery};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_segments::{BlobSource, verify_blobs};
 use futures::stream::{FuturesUnordered, StreamExt};

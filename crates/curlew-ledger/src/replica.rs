@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_beacon::{BeaconShare, DividedShare};
 use curlew_crypto::Digest;
-use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
+use curlew_messages::announcement::list_recipients;
 use curlew_messages::block::BlockResult;
 use curlew_messages::codec::Stored;
+use curlew_messages::message::AnnouncementFrames;
 use curlew_messages::roster::LedgerNode;
 use curlew_messages::{Network, NodeId};
 

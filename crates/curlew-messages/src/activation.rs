@@ -6,7 +6,7 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{Digest, Keystore, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::genesis::MAX_FIRM_COUNT;
+use crate::ids::MAX_FIRM_COUNT;
 use crate::upgrade::UpgradeStage;
 use crate::{FirmId, Network, NodeId, ProtocolVersion, codec};
 

@@ -6,7 +6,7 @@
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
-use crate::genesis::MAX_FIRM_COUNT;
+use crate::ids::MAX_FIRM_COUNT;
 use crate::{FirmId, NodeId};
 
 /// The most counters that a collector sends in one message.

@@ -9,8 +9,9 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{Digest, Element, Extension, Hasher, Secret, expand_key};
 use serde::{Deserialize, Serialize};
 
-use crate::genesis::{AuditorId, MAX_FIRM_COUNT};
-use crate::message::Answer;
+use crate::AuditorId;
+use crate::answer::Answer;
+use crate::ids::MAX_FIRM_COUNT;
 use crate::witness::get_witness_quorum;
 
 /// One witness's share of an [`AnswerKey`].

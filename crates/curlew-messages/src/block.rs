@@ -6,6 +6,7 @@
 mod annotation;
 mod certified;
 mod header;
+mod records;
 mod skippable;
 
 use curlew_crypto::Digest;
@@ -18,34 +19,22 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::annotation::{Annotation, BatchTerms, PolicyAdoption};
 pub use self::certified::{CertifiedBlock, CertifiedEvent, SignedResult, UncertifiedError};
 pub use self::header::Header;
+pub use self::records::{collect_records, extract_member_records, extract_records};
 pub use self::skippable::{EncodedEvent, SkippableEvent};
 use crate::codec::Stored;
-use crate::entry::{SessionOpening, TransactionRecord};
-use crate::genesis::MAX_AUDITOR_COUNT;
+use crate::entry::TransactionRecord;
+pub use crate::ids::PolicyId;
+use crate::ids::{MAX_AUDITOR_COUNT, ReplicaId};
 use crate::maintenance::MaintenanceEvent;
 use crate::maintenance::day::BarReason;
 use crate::segment::SegmentEvent;
-use crate::shards::ShardClaim;
+use crate::shards::{SessionOpening, ShardClaim};
 use crate::void::VoidTerms;
-use crate::{AuditorId, IndexSet, Outcomes, codec};
+use crate::{AuditorId, IndexSet, NodeId, Outcomes, codec};
 
 /// The most events and missing holders in one result. A follower decodes a result before it can
 /// check the signature, and either item takes 2 bytes to encode.
 pub const MAX_RESULT_ITEM_COUNT: usize = 1 << 19;
-
-/// A version of the policy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PolicyId {
-    /// Counts from 1.
-    pub version: u64,
-    /// The digest of the encoded policy.
-    pub digest: Digest,
-}
-
-impl Stored<'_> for PolicyId {
-    const FORMAT_VERSION: u8 = 1;
-}
 
 /// Consecutive ledger positions of one member, made of its submissions in one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -328,6 +317,24 @@ impl BlockResult {
 
 fn hash_result(header: &Header, event_root: Digest) -> Digest {
     codec::hash("block/result", &(header, event_root))
+}
+
+impl Batch {
+    /// The process that submitted the batch.
+    pub fn get_gateway(&self) -> NodeId {
+        NodeId::from_replica(self.member, ReplicaId::from_session(self.session))
+    }
+}
+
+impl Event {
+    /// Returns the claim, if the event opens a session.
+    pub fn get_claim(&self) -> Option<ShardClaim> {
+        match self {
+            &Self::SessionOpened(opening) => Some(opening.into()),
+            Self::ShardsClaimed(claim) => Some((**claim).clone()),
+            _ => None,
+        }
+    }
 }
 
 #[cfg(test)]

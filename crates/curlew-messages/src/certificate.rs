@@ -6,7 +6,9 @@
 
 pub mod advice;
 mod checks;
+mod daily;
 mod error;
+mod reaudit;
 mod segment;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
@@ -18,14 +20,18 @@ use serde::{Deserialize, Serialize};
 
 use self::checks::{check_claims, check_version};
 pub(crate) use self::checks::{verify_claims, verify_roster};
+pub use self::daily::{DailyCertificate, DailyClaims, DailyProof};
 pub use self::error::CertificateError;
-pub use self::segment::{
-    HolderSignature, SEGMENT_CERTIFICATE_VERSION, SegmentProof, TransactionCertificate,
+pub use self::reaudit::{
+    ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,
 };
-use crate::block::{Batch, CertifiedEvent, Event, PolicyId};
-use crate::report::{SeatSet, SignedVote};
+pub use self::segment::{
+    BatchProof, HolderSignature, SEGMENT_CERTIFICATE_VERSION, SegmentProof, TransactionCertificate,
+};
+use crate::block::{Batch, CertifiedEvent, Event};
+use crate::ids::PolicyId;
+use crate::report::{RowVerdict, SeatSet, SignedVote};
 use crate::roster::RosterChanges;
-use crate::segment::RowVerdict;
 use crate::void::BatchVoids;
 use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Genesis, LaneDraws, Network, NodeId, entry};
 

@@ -5,7 +5,7 @@ use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
+use crate::ids::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use crate::liveness::Condition;
 
 const MAX_NODE_COUNT: usize = MAX_AUDITOR_COUNT + MAX_FIRM_COUNT + curlew_rules::MAX_MEMBER_COUNT;

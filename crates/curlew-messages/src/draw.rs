@@ -8,8 +8,7 @@
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::block::Header;
-use crate::genesis::MAX_FIRM_COUNT;
+use crate::ids::MAX_FIRM_COUNT;
 use crate::roster::Status;
 use crate::substitution::{MIN_SUBSTITUTION_FIRM_COUNT, requires_all_seats};
 use crate::{AuditorId, Network};
@@ -121,11 +120,6 @@ impl<'a> LaneDraws<'a> {
         next_position: u64,
     ) -> Self {
         Self { network, beacon, suspended, next_position, latest: None }
-    }
-
-    /// Prepares the draws of the block with `header`. `network` must be at the header's roster.
-    pub fn from_header(network: &'a Network, header: &Header, beacon: Digest) -> Self {
-        Self::new(network, beacon, header.suspended.clone(), header.next_position)
     }
 
     /// Returns the draw of the block's batch at `first_position`.

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{
-    CachedValidity, Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest,
+    CachedValidity, Digest, Hasher, InvalidSignature, Keystore, Signature, SignedDigest,
 };
 use curlew_derive::Tagged;
 use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use crate::activation::Activation;
-use crate::block::PolicyId;
 use crate::history_query::HistoryReport;
+use crate::ids::PolicyId;
 use crate::lateness::SlowNodes;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::{ClockReading, TimeAttestation};
@@ -19,8 +19,9 @@ use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
 use crate::protocol::ProtocolVersion;
 use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
-use crate::shards::ShardClaim;
+use crate::shards::{SessionOpening, ShardClaim};
 use crate::substitution::SubstituteReport;
+pub use crate::tag::Tag;
 use crate::void::{TOMBSTONE_TAG, VoidRequest, VoidTerms};
 use crate::witness::{ReceiptReport, Seal};
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
@@ -31,19 +32,6 @@ pub const MAX_SUBMISSION_SIZE: usize = 256;
 pub const POLICY_CHUNK_BYTES: usize = 256 << 10;
 /// The length of the largest encoded entry.
 pub const MAX_ENTRY_BYTES: usize = POLICY_CHUNK_BYTES + 1024;
-
-curlew_crypto::byte_array!(
-    /// An output of a member's keystore PRF, meaningless to everyone else.
-    Tag,
-    16
-);
-
-impl Tag {
-    /// Publishes the first half of `secret`, which has no other use.
-    pub fn from_secret(secret: &Secret) -> Self {
-        Self(*secret.expose().first_chunk().expect("a secret is longer than a tag"))
-    }
-}
 
 /// What the ledger holds of one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,19 +76,6 @@ impl TransactionRecord {
 /// Returns a transaction's leaf under its batch's commitment root.
 pub fn hash_leaf(terms: PublicTerms, commitment: Digest) -> Digest {
     codec::hash("batch/leaf", &(terms, commitment))
-}
-
-/// Voids every unordered submission of its replica's earlier sessions. A gateway opens a session
-/// whenever it starts, so that nothing it sent before a crash can be ordered afterwards.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SessionOpening {
-    /// The gateway's member.
-    pub member: MemberId,
-    /// Greater than the number of the replica's current session.
-    pub session: u64,
-    /// A random value by which the gateway recognizes its own opening.
-    pub nonce: Tag,
 }
 
 /// Commitments that a gateway asks the ledger to order.

@@ -4,13 +4,8 @@ use std::collections::BTreeSet;
 
 use curlew_crypto::COMMITTEE_SIZE;
 
-use crate::roster::{RosterError, Status};
+use crate::roster::{MIN_AUDITING_FIRM_COUNT, MIN_DEPLOYMENT_FIRM_COUNT, RosterError, Status};
 use crate::{Network, NodeId};
-
-/// The fewest firms whose ledger tolerates 3 Byzantine ones. With fewer, 3 keystores give the beacon key.
-pub const MIN_DEPLOYMENT_FIRM_COUNT: usize = 10;
-/// With active auditors in this many firms, payments continue while 2 of them are down or withhold.
-pub const MIN_AUDITING_FIRM_COUNT: usize = COMMITTEE_SIZE + 2;
 
 fn count_active_firms(network: &Network) -> usize {
     let is_active = |&firm: &_| network.get_status(NodeId::Ledger(firm)) == Some(Status::Active);

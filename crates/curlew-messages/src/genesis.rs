@@ -6,24 +6,13 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, PublicKey};
 use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
-use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting, VoidWindow};
+pub use crate::ids::{AuditorId, FirmId, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
+use crate::schedule::{BlockRetention, DayWindows, Schedule, Setting, VoidWindow};
 use crate::{ProtocolVersion, codec};
 
 /// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`]. From 2 on, it
 /// is the network's first [`ProtocolVersion`].
 pub const GENESIS_VERSION: u32 = ProtocolVersion::LATEST as u32;
-/// The most audit firms that a network can have.
-pub const MAX_FIRM_COUNT: usize = 32;
-/// The most auditors that a network can have, retired ones included.
-pub const MAX_AUDITOR_COUNT: usize = 4096;
-
-/// The index of a firm, and of its ledger node, in the roster, which starts as [`Genesis::firms`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FirmId(pub u8);
-
-/// The index of an auditor in the roster, which starts as [`Genesis::auditors`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct AuditorId(pub u16);
 
 /// Everything that nodes and offline verifiers trust from the start. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,8 @@
 pub mod activation;
 pub mod advice_counter;
 pub mod announcement;
+mod answer;
 pub mod answer_key;
-mod answer_list;
 pub mod block;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
@@ -22,6 +22,7 @@ pub mod evidence;
 pub mod firm_counts;
 pub mod genesis;
 pub mod history_query;
+mod ids;
 mod index_set;
 pub mod lateness;
 pub mod liveness;
@@ -33,20 +34,25 @@ pub mod protocol;
 pub mod relay;
 pub mod report;
 pub mod roster;
+pub mod schedule;
 pub mod segment;
+pub mod segment_requests;
 pub mod shards;
 pub mod substitution;
+mod tag;
 mod tagged;
 pub mod upgrade;
 pub mod verdict_votes;
 pub mod void;
+mod wall_time;
 pub mod witness;
 
 pub use self::certificate::{Certificate, CertificateError};
 pub use self::draw::{Assignment, Committee, Draw, LaneDraws, get_lane};
-pub use self::genesis::{AuditorId, FirmId, Genesis};
+pub use self::genesis::Genesis;
+pub use self::ids::{AuditorId, FirmId, NodeId};
 pub use self::index_set::{IndexSet, MAX_BATCH_SIZE, Outcomes};
-pub use self::network::{Network, NodeId};
+pub use self::network::Network;
 pub use self::protocol::{ProtocolConfig, ProtocolVersion};
 
 /// The number of holders whose acknowledgements an accepted transaction needs.

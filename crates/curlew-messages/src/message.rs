@@ -1,37 +1,42 @@
 //! The messages between nodes. The transport authenticates the sender of each.
 
+mod announcement_frames;
+
 use bytes::Bytes;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_derive::Tagged;
-use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
+pub use self::announcement_frames::AnnouncementFrames;
 use crate::advice_counter::{
     CollectionRequest, CounterKey, CounterReceipts, CounterSwap, CounterWriteResults,
     CounterWrites, SealedCounter,
 };
 use crate::announcement::Announcement;
+pub use crate::answer::Answer;
 use crate::answer_key::{KeyDeposit, KeyRelease};
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
+use crate::certificate::VoteRequest;
 use crate::certificate::advice::BlockLeaves;
 use crate::confirmation::Confirmation;
 use crate::entry::TransactionRecord;
 use crate::evidence::{BatchEvidence, Evidence};
-use crate::genesis::{AuditorId, MAX_AUDITOR_COUNT};
+use crate::ids::MAX_AUDITOR_COUNT;
 use crate::maintenance::checkpoint::TotalsShare;
-use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
+use crate::maintenance::reaudit::SignedVerdicts;
 use crate::maintenance::{JobId, Status};
 use crate::relay::Envelope;
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
-use crate::segment::{Endorsement, EndorsementRequest, SegmentReply, SegmentRequest};
+use crate::segment::{Endorsement, EndorsementRequest};
+use crate::segment_requests::{SegmentReply, SegmentRequest};
 use crate::substitution::SeatMap;
 use crate::upgrade::VersionReport;
 use crate::verdict_votes::HeldBatch;
-use crate::{IndexSet, Network, NodeId, codec};
+use crate::{AuditorId, IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
 #[derive(Serialize, Deserialize, Tagged)]
@@ -108,11 +113,11 @@ pub enum Message<'a> {
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: the sender's answers for accepted transactions of the recipient.
     #[tag(15)]
-    Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
+    Answers(#[serde(with = "crate::answer")] Vec<Answer>),
     /// Between auditors: answers for acknowledged transactions, under the sender's
     /// [keys](crate::answer_key).
     #[tag(16)]
-    EncryptedAnswers(#[serde(with = "crate::answer_list")] Vec<Answer>),
+    EncryptedAnswers(#[serde(with = "crate::answer")] Vec<Answer>),
     /// From a holder to a witness: shares of those keys.
     #[tag(17)]
     KeyDeposits(
@@ -558,16 +563,6 @@ pub struct DealtBundle<'a> {
     /// The shares and the public part of the proofs.
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
-}
-
-/// One holder's answer for one transaction.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Answer {
-    /// The transaction.
-    pub position: u64,
-    /// A linear function of the holder's share.
-    #[serde(with = "serde_bytes")]
-    pub bytes: [u8; ANSWER_LENGTH],
 }
 
 /// Encoded messages that wait to be sent. Any may be lost; the protocol retransmits.

@@ -6,32 +6,14 @@ use std::sync::Arc;
 use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
 use curlew_crypto::{Digest, PublicKey};
 use curlew_rules::{Eligibility, KeyEncoding, MemberDirectory, MemberId};
-use serde::{Deserialize, Serialize};
 
-use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
+use crate::genesis::{Auditor, Firm, Genesis, GenesisError};
 use crate::protocol::{ProtocolConfig, ProtocolVersion};
 use crate::roster::{
     LedgerNode, MemberRecord, Roster, RosterChange, RosterError, RosterId, Status,
 };
-use crate::shards::ReplicaId;
 use crate::upgrade::Versions;
-
-/// Any process with an identity key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum NodeId {
-    /// The ledger node of a firm.
-    Ledger(FirmId),
-    /// An auditor.
-    Auditor(AuditorId),
-    /// The gateway of a member, or the first of its processes.
-    Gateway(MemberId),
-    /// The operator of a firm.
-    Operator(FirmId),
-    /// A further gateway process of a member, with the same key. [`Self::from_replica`] creates it.
-    Replica(MemberId, ReplicaId),
-    /// A further connection with the key of a firm's operator, numbered from 1 by a ledger node.
-    OperatorConnection(FirmId, u8),
-}
+use crate::{AuditorId, FirmId, NodeId};
 
 /// A valid genesis with one version of the roster. It is immutable: a change gives a new value.
 #[derive(Clone, Debug)]

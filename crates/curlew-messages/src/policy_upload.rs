@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::block::PolicyId;
 use crate::entry::{Entry, EntryBody, PolicyChunk, PolicyProposal};
+use crate::ids::PolicyId;
 use crate::{FirmId, Network, codec};
 
 /// Where the ledger holds a chunk.

@@ -10,7 +10,6 @@ use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::DiskCounter;
-use crate::segment::RowVerdict;
 use crate::{AuditorId, IndexSet, Network, NodeId, Outcomes, codec};
 
 /// States that the auditor verified its shares of some transactions and stored them durably.
@@ -318,6 +317,24 @@ impl Tally {
         let mut others = self.0;
         others[Self::get_index(verdict)] = SeatSet::default();
         SeatSet(others.iter().fold(0, |mask, seats| mask | seats.0))
+    }
+}
+
+/// The outcome of one position. An honest holder votes on a position under one proof root only, the
+/// accepted one, so the position identifies what it evaluated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowVerdict {
+    /// The transaction.
+    pub position: u64,
+    /// The policy that the rules were evaluated under.
+    pub policy_version: u64,
+    /// The outcome of each rule.
+    pub outcome: Outcome,
+}
+
+impl RowVerdict {
+    pub(crate) fn compute_leaf(&self) -> Digest {
+        codec::hash("endorsement/verdict", self)
     }
 }
 

@@ -18,12 +18,10 @@ use serde::{Deserialize, Serialize};
 use self::firms::Epoch;
 pub use self::firms::LedgerNode;
 pub use self::members::MemberRecord;
-use crate::firm_counts::{MIN_AUDITING_FIRM_COUNT, MIN_DEPLOYMENT_FIRM_COUNT};
-use crate::genesis::{
-    Auditor, AuditorId, Firm, FirmId, Genesis, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, Member,
-};
+use crate::genesis::{Auditor, Firm, Genesis, Member};
+use crate::ids::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use crate::upgrade::{ProtocolChange, UpgradeError, Versions};
-use crate::{ProtocolVersion, codec};
+use crate::{AuditorId, FirmId, ProtocolVersion, codec};
 
 /// The most changes that a roster can have.
 pub const MAX_ROSTER_CHANGE_COUNT: usize = 1 << 16;
@@ -472,3 +470,9 @@ fn check_address(address: &str) -> Result<(), RosterError> {
             .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
     is_valid.then_some(()).ok_or(RosterError::InvalidAddress)
 }
+
+/// The fewest firms whose ledger tolerates 3 Byzantine ones. With fewer, 3 keystores give the beacon key.
+pub const MIN_DEPLOYMENT_FIRM_COUNT: usize = 10;
+
+/// With active auditors in this many firms, payments continue while 2 of them are down or withhold.
+pub const MIN_AUDITING_FIRM_COUNT: usize = COMMITTEE_SIZE + 2;

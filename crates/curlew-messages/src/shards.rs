@@ -12,17 +12,11 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
-use crate::block::{Batch, Event};
-use crate::entry::{SessionOpening, Tag};
+pub use crate::ids::{MAX_REPLICA_COUNT, ReplicaId};
+use crate::tag::Tag;
 
 /// The number of shards of each member.
 pub const SHARD_COUNT: u8 = 64;
-/// The most gateway processes of one member.
-pub const MAX_REPLICA_COUNT: usize = 16;
-/// The bits of a session number above these are its replica, so a batch names the process that
-/// deals it. The number stays below 2^53, which every JSON parser keeps exact.
-const SESSION_COUNTER_BIT_COUNT: u32 = 40;
 
 /// Starts every nonce, which tells the sessions of this release from those of 0.1.0.
 pub const NONCE_PREFIX: &[u8; 4] = b"log2";
@@ -46,69 +40,6 @@ pub fn parse_session_nonce(nonce: Tag) -> (u16, usize) {
     match nonce.0.strip_prefix(NONCE_PREFIX) {
         Some(&[high, low, count, ..]) => (u16::from_be_bytes([high, low]), count.into()),
         _ => (0, 1),
-    }
-}
-
-/// The index of a gateway process among those of its member.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct ReplicaId(pub u8);
-
-impl ReplicaId {
-    /// Returns the replicas of a member that runs `replica_count` processes.
-    pub fn list(replica_count: usize) -> impl Iterator<Item = Self> + Clone {
-        (0..replica_count as u8).map(Self)
-    }
-
-    /// Returns the replica of the session with `number`.
-    pub fn from_session(number: u64) -> Self {
-        Self((number >> SESSION_COUNTER_BIT_COUNT).min(MAX_REPLICA_COUNT as u64 - 1) as u8)
-    }
-
-    /// The number of the replica's first session.
-    pub fn get_first_session(self) -> u64 {
-        (u64::from(self.0) << SESSION_COUNTER_BIT_COUNT) + 1
-    }
-
-    /// Returns the name of the process: `m01`, `m01-g2`, `m01-g3` and so on.
-    pub fn format_name(self, member_name: &str) -> String {
-        match self.0 {
-            0 => member_name.to_owned(),
-            index => format!("{member_name}-g{}", u16::from(index) + 1),
-        }
-    }
-}
-
-impl NodeId {
-    /// Returns the gateway process `replica` of `member`.
-    pub fn from_replica(member: MemberId, replica: ReplicaId) -> Self {
-        if replica.0 == 0 { Self::Gateway(member) } else { Self::Replica(member, replica) }
-    }
-
-    /// Returns the member and the replica of a gateway process.
-    pub fn as_replica(self) -> Option<(MemberId, ReplicaId)> {
-        match self {
-            Self::Gateway(member) => Some((member, ReplicaId(0))),
-            Self::Replica(member, replica) => Some((member, replica)),
-            _ => None,
-        }
-    }
-
-    /// Returns the roster's name for the key that the process holds.
-    pub fn to_identity(self) -> Self {
-        match self {
-            Self::Replica(member, _) => Self::Gateway(member),
-            Self::OperatorConnection(firm, _) => Self::Operator(firm),
-            _ => self,
-        }
-    }
-}
-
-impl Batch {
-    /// The process that submitted the batch.
-    pub fn get_gateway(&self) -> NodeId {
-        NodeId::from_replica(self.member, ReplicaId::from_session(self.session))
     }
 }
 
@@ -237,17 +168,6 @@ impl From<SessionOpening> for ShardClaim {
     }
 }
 
-impl Event {
-    /// Returns the claim, if the event opens a session.
-    pub fn get_claim(&self) -> Option<ShardClaim> {
-        match self {
-            &Self::SessionOpened(opening) => Some(opening.into()),
-            Self::ShardsClaimed(claim) => Some((**claim).clone()),
-            _ => None,
-        }
-    }
-}
-
 /// The current session of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session<T> {
@@ -308,4 +228,17 @@ impl<T> SessionTable<T> {
         self.0.values_mut().for_each(|session| session.shards = session.shards - shards);
         self.0.insert(ReplicaId::from_session(number), Session { number, shards, state });
     }
+}
+
+/// Voids every unordered submission of its replica's earlier sessions. A gateway opens a session
+/// whenever it starts, so that nothing it sent before a crash can be ordered afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SessionOpening {
+    /// The gateway's member.
+    pub member: MemberId,
+    /// Greater than the number of the replica's current session.
+    pub session: u64,
+    /// A random value by which the gateway recognizes its own opening.
+    pub nonce: Tag,
 }

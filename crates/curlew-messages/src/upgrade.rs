@@ -7,8 +7,7 @@ use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
-use crate::genesis::MAX_AUDITOR_COUNT;
-use crate::shards::MAX_REPLICA_COUNT;
+use crate::ids::{MAX_AUDITOR_COUNT, MAX_REPLICA_COUNT};
 use crate::{NodeId, ProtocolVersion};
 
 const MAX_PEER_COUNT: usize =

@@ -5,7 +5,7 @@ use curlew_rules::{BarReason, Finality, MemberId, Outcome};
 use serde::de::{Error, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::entry::Tag;
+use crate::tag::Tag;
 use crate::{IndexSet, MAX_BATCH_SIZE, Outcomes};
 
 /// The most batches in one [`VoidRequest`].

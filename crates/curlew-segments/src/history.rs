@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_messages::codec::Stored;
-use curlew_messages::segment::{MAX_BLOB_COUNT, SegmentHeader, SettledBatch};
+use curlew_messages::segment::{SegmentHeader, SettledBatch};
+use curlew_messages::segment_requests::MAX_BLOB_COUNT;
 
 use crate::{BatchChunk, BlobSource, Commitments, Key, TreeCursor};
 

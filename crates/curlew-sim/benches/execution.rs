@@ -10,10 +10,9 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::block::{BlockResult, Event};
-use curlew_messages::entry::{
-    EntryBody, MAX_SUBMISSION_SIZE, SessionOpening, Submission, Tag, TransactionRecord,
-};
+use curlew_messages::entry::{EntryBody, MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use curlew_messages::report::{Acknowledgement, Report, Vote};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::{LaneDraws, Network, Outcomes, codec};
 use curlew_rules::{
     Currency, MemberId, Outcome, PublicTerms, SettlementDate, SizeClass, TransactionKind,

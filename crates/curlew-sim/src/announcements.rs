@@ -2,8 +2,9 @@
 
 use curlew_beacon::{BeaconShare, SimulatedBeacon};
 use curlew_messages::NodeId;
-use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
+use curlew_messages::announcement::list_recipients;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::message::AnnouncementFrames;
 
 use crate::scheduler::Input;
 use crate::{FeedBehaviour, Simulation};

@@ -6,7 +6,7 @@ use curlew_messages::codec::{self, Stored};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{FeedItem, Message, Subscription};
 use curlew_messages::roster::RosterChange;
-use curlew_messages::segment::SegmentReply;
+use curlew_messages::segment_requests::SegmentReply;
 use rand::Rng;
 
 use crate::{Block, Simulation};

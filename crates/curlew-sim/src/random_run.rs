@@ -5,11 +5,10 @@ use std::ops::Range;
 
 use curlew_history::{PROMISED_COMMITTEE_SIZE, VERDICT_TIMEOUT_MS};
 use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
-use curlew_messages::firm_counts::MIN_AUDITING_FIRM_COUNT;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reaudit::Rule;
 use curlew_messages::maintenance::{Departure, Motion};
-use curlew_messages::roster::{RosterChange, RosterChanges};
+use curlew_messages::roster::{MIN_AUDITING_FIRM_COUNT, RosterChange, RosterChanges};
 use curlew_messages::{NodeId, ProtocolVersion};
 use curlew_rules::MemberId;
 use rand::seq::{IndexedRandom, IteratorRandom};

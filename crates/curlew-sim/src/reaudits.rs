@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use curlew_history::{Event as HistoryEvent, ReauditResult};
+use curlew_messages::certificate::{ReauditCertificate, VoteRequest};
 use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, Recording, Request, Rule, RuleVersion, Verdict, VoteRequest, list_gaps,
+    Recording, Request, Rule, RuleVersion, Verdict, list_gaps,
 };
 use curlew_rules::MemberId;
 

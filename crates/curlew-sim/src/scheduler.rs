@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use curlew_gateway::JobOutput;
 use curlew_messages::NodeId;
-use curlew_messages::announcement::AnnouncementFrames;
+use curlew_messages::message::AnnouncementFrames;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use curlew_messages::block::{Acceptance, Batch, Event};
+use curlew_messages::block::{Acceptance, Batch, Event, extract_member_records};
 use curlew_messages::entry::TransactionRecord;
-use curlew_messages::evidence::extract_member_records;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::void::BatchVoids;
 use curlew_messages::{Committee, IndexSet, LaneDraws, Network, Outcomes};

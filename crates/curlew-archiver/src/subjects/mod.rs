@@ -16,7 +16,7 @@ use curlew_crypto::{Digest, Hasher};
 use curlew_indexer::subjects::Subject;
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
-use curlew_messages::segment::{MAX_CHUNK_HEIGHT_COUNT, SubjectQuery};
+use curlew_messages::segment_requests::{MAX_CHUNK_HEIGHT_COUNT, SubjectQuery};
 use curlew_rules::MemberId;
 use curlew_segments::{History, Key, MemberLog, parse_value};
 use parking_lot::RwLock;

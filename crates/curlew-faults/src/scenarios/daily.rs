@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use curlew_client::api::{DailyCertificateQuery, DayQuery, DayReport, DayStatus, Verdict};
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_history::Event;
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::certificate::DailyCertificate;
 use curlew_rules::{
     Currency, DailyEvaluator, MemberId, PaymentRecord, Policy, SettlementDate, StatementRecord,
     format_amount,

@@ -3,9 +3,11 @@
 use curlew_crypto::Keystore;
 use curlew_messages::block::Header;
 use curlew_messages::codec;
-use curlew_messages::entry::{EntryBody, SessionOpening};
+use curlew_messages::entry::EntryBody;
 use curlew_messages::message::Outbox;
-use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet, parse_session_nonce};
+use curlew_messages::shards::{
+    ReplicaId, SessionOpening, Shard, ShardClaim, ShardSet, parse_session_nonce,
+};
 use tracing::{error, info};
 
 use super::LedgerView;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use curlew_indexer::index::UnindexedBatch;
+use curlew_messages::block::collect_records;
 use curlew_messages::entry::TransactionRecord;
-use curlew_messages::evidence::collect_records;
 use curlew_messages::message::{MAX_REQUESTED_ENTRY_COUNT, Message, Outbox};
 use curlew_messages::{FirmId, NodeId};
 use itertools::Itertools;

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use curlew_messages::NodeId;
-use curlew_messages::block::BlockResult;
+use curlew_messages::block::{BlockResult, extract_member_records};
 use curlew_messages::codec::Stored;
-use curlew_messages::evidence::extract_member_records;
 use curlew_messages::message::{FeedItem, Message, Subscription};
 
 use super::Host;

@@ -23,14 +23,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
-use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::answer_key::KeyDeposit;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::lateness::SlowNodes;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::day::WallTime;
-use curlew_messages::message::{Message, Subscription};
+use curlew_messages::message::{AnnouncementFrames, Message, Subscription};
 use curlew_messages::{NodeId, ProtocolVersion, codec};
 pub use curlew_ordering::EntrySource;
 use futures::FutureExt;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
+use curlew_messages::certificate::VoteRequest;
 use curlew_messages::certificate::advice::BlockLeaves;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Entry;
 use curlew_messages::evidence::{BatchEvidence, Evidence};
-use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
 use curlew_messages::{IndexSet, NodeId, codec};
 

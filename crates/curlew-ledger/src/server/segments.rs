@@ -7,7 +7,8 @@ use curlew_messages::NodeId;
 use curlew_messages::block::{BlockResult, CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{CertifiedSegment, SegmentReply, SegmentRequest};
+use curlew_messages::segment::CertifiedSegment;
+use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
 
 use super::proof_queue::ProofQueue;
 use super::{Archive, Host};

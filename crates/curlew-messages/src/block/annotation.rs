@@ -5,10 +5,10 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::{Currency, PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_RESULT_ITEM_COUNT, PolicyId};
+use super::MAX_RESULT_ITEM_COUNT;
 use crate::codec::Stored;
-use crate::genesis::MAX_FIRM_COUNT;
-use crate::maintenance::day::WallTime;
+use crate::ids::{MAX_FIRM_COUNT, PolicyId};
+use crate::wall_time::WallTime;
 use crate::{FirmId, MAX_BATCH_SIZE};
 
 /// Describes the batches that a block orders.

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{BlockResult, Event, Header, hash_result};
 use crate::codec::Stored;
+use crate::maintenance::reaudit::Recording;
+use crate::segment::{CertifiedSegment, SegmentEvent};
 
 /// The most bytes of several results that are decoded before a signature check. A decoded result can be
 /// over 100 times as large.
@@ -182,4 +184,30 @@ fn verify_result(
 
 impl Stored<'_> for CertifiedEvent {
     const FORMAT_VERSION: u8 = 1;
+}
+
+impl CertifiedSegment {
+    /// Returns the segment that `event` certifies, if it certifies one.
+    pub fn from_event(event: &Event) -> Option<&Self> {
+        let Event::Segment(SegmentEvent::Certified(segment)) = event else { return None };
+        Some(segment)
+    }
+
+    /// Like [`Self::from_event`], if the ledger has signed the event.
+    pub fn verify(certified: &CertifiedEvent, verifier: &BeaconVerifier) -> Option<Self> {
+        Self::from_event(&certified.event).filter(|_| certified.verify(verifier).is_ok()).copied()
+    }
+}
+
+impl<'a> Recording<'a> {
+    /// Returns the verdicts that `block` records, with the indices of their events.
+    pub fn list_in_block(block: &'a CertifiedBlock) -> impl Iterator<Item = (usize, Self)> {
+        let events = block.result.events.iter().enumerate();
+        events.filter_map(|(index, event)| Some((index, Self::from_event(event)?)))
+    }
+
+    /// Returns the verdicts that `event` records, if it records any.
+    pub fn from_event(event: &'a Event) -> Option<Self> {
+        Self::from_maintenance_event(event.as_maintenance()?)
+    }
 }

@@ -3,12 +3,14 @@
 //! The encodings of earlier releases start with the height, which is positive. A header under a later
 //! beacon key starts with 0 and that key's index instead, so no stored or signed header changes.
 
+use curlew_crypto::Digest;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::PolicyId;
-use crate::AuditorId;
+use crate::draw::LaneDraws;
+use crate::ids::PolicyId;
 use crate::roster::RosterId;
+use crate::{AuditorId, Network};
 
 /// The state that a follower needs to start at this block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,13 @@ impl<'de> Visitor<'de> for HeaderVisitor {
             previous_maintenance_height,
             next_position,
         })
+    }
+}
+
+impl<'a> LaneDraws<'a> {
+    /// Prepares the draws of the block with `header`. `network` must be at the header's roster.
+    pub fn from_header(network: &'a Network, header: &Header, beacon: Digest) -> Self {
+        Self::new(network, beacon, header.suspended.clone(), header.next_position)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use curlew_crypto::{Digest, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use crate::message::Answer;
+use crate::answer::Answer;
 use crate::substitution::SeatMap;
 use crate::{AuditorId, FirmId};
 

@@ -12,10 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Claims, TransactionCertificate};
 use crate::Network;
-use crate::block::{Batch, BlockResult, Event, SignedResult};
+use crate::block::{Batch, BlockResult, Event, SignedResult, extract_records};
 use crate::codec::Stored;
 use crate::entry::hash_leaf;
-use crate::evidence::extract_records;
 
 /// The reason that an advice is invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,7 +1,7 @@
 //! The certificate of a transaction whose blocks may be pruned. It proves the same claims as a final
 //! certificate from blocks.
 
-use curlew_beacon::BeaconKeyCertificate;
+use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD, merkle};
 use curlew_rules::{MemberId, ObjectsOnly, PublicTerms, TransactionKind};
@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::checks::{check_claims, check_version, verify_roster};
 use super::{Certificate, CertificateError, Claims, ProvenFacts};
-use crate::block::Event;
-use crate::report::{SeatSet, SignedVote};
+use crate::block::{CertifiedEvent, Event};
+use crate::report::{RowVerdict, SeatSet, SignedVote};
 use crate::roster::RosterChanges;
-use crate::segment::{BatchProof, EndorsedVerdict, RowVerdict};
+use crate::segment::{CertifiedSegment, EndorsedVerdict, SettledBatch, hash_accumulator_leaf};
 use crate::{AuditorId, Genesis, Network, NodeId, entry};
 
 /// The format version of a certificate with a [`SegmentProof`].
@@ -201,5 +201,48 @@ impl TransactionCertificate {
                 (proof.settlement.batch.member, proof.terms, proof.commitment)
             }
         }
+    }
+}
+
+/// Shows that a certified segment has a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchProof {
+    /// The batch.
+    pub batch: SettledBatch,
+    /// The root of the tree of its commitments.
+    pub commitment_root: Digest,
+    /// The index of the batch in its segment.
+    pub batch_index: usize,
+    /// The number of batches in that segment.
+    pub batch_count: usize,
+    /// The Merkle proof of the batch in that segment.
+    pub batch_siblings: Vec<Digest>,
+    /// The index of that segment.
+    pub segment_index: usize,
+    /// The Merkle proof of that segment under the accumulator root of `certification`.
+    pub segment_siblings: Vec<Digest>,
+    /// The event that certified that segment or a later one.
+    pub certification: CertifiedEvent,
+}
+
+impl BatchProof {
+    /// Checks the proof, and returns the segment of its `certification`.
+    pub fn verify(&self, verifier: &BeaconVerifier) -> Result<CertifiedSegment, CertificateError> {
+        let segment = CertifiedSegment::from_event(&self.certification.event).filter(|segment| {
+            self.compute_accumulator_root(segment.header.index)
+                == Some(segment.header.accumulator_root)
+        });
+        let segment = segment.ok_or(CertificateError::NotOrdered(self.batch.first_position))?;
+        self.certification.verify(verifier)?;
+        Ok(*segment)
+    }
+
+    fn compute_accumulator_root(&self, last_index: u64) -> Option<Digest> {
+        let leaves = vec![(self.batch_index, self.batch.compute_leaf(self.commitment_root))];
+        let batch_root = merkle::compute_root(self.batch_count, leaves, &self.batch_siblings)?;
+        let leaves = vec![(self.segment_index, hash_accumulator_leaf(batch_root))];
+        let segment_count = usize::try_from(last_index).ok()?.checked_add(1)?;
+        merkle::compute_root(segment_count, leaves, &self.segment_siblings)
     }
 }

@@ -11,7 +11,7 @@ pub struct Schedule {
     day_cut_off_minutes: Option<u32>,
 }
 
-impl From<Schedule> for crate::maintenance::Schedule {
+impl From<Schedule> for crate::schedule::Schedule {
     fn from(old: Schedule) -> Self {
         Self {
             checkpoint_interval_ms: old.checkpoint_interval_ms,

@@ -17,7 +17,6 @@ pub mod reaudit;
 pub mod reshare;
 mod retirement;
 mod round;
-pub mod schedule;
 mod share_digest;
 mod write_off;
 
@@ -43,11 +42,11 @@ use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded, SignedSu
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::retirement::{RemainingRows, RetirementWait, VaultQuery, VaultReport};
 pub use self::round::count_firms_by_position;
-pub use self::schedule::{
-    BlockRetention, DayWindows, MoveRate, ReauditWindow, Schedule, Setting, Settings, VoidWindow,
-};
 pub use self::share_digest::ShareDigest;
 pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
+pub use crate::schedule::{
+    BlockRetention, DayWindows, MoveRate, ReauditWindow, Schedule, Setting, Settings, VoidWindow,
+};
 use crate::{AuditorId, FirmId};
 
 /// The first position of the rows that hold totals instead of transactions.

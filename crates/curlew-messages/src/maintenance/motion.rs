@@ -8,9 +8,10 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::{MemberId, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
+use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, reaudit};
 use crate::genesis::Member;
 use crate::roster::RosterChanges;
+use crate::schedule::{Schedule, Setting};
 use crate::upgrade::ProtocolChange;
 use crate::{FirmId, codec};
 

@@ -7,7 +7,9 @@
 use curlew_crypto::PublicKey;
 
 use super::{Roster, RosterChange, RosterError, Status, check_address, check_name};
-use crate::genesis::{Firm, FirmId, MAX_FIRM_COUNT};
+use crate::FirmId;
+use crate::genesis::Firm;
+use crate::ids::MAX_FIRM_COUNT;
 
 /// A ledger node as consensus needs it. It is the same on every node, whatever its genesis file.
 #[derive(Clone, Debug, PartialEq, Eq)]

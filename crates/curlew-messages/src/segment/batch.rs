@@ -2,18 +2,16 @@
 
 use std::ops::Range;
 
-use curlew_beacon::BeaconVerifier;
+use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
-use curlew_crypto::{Digest, merkle};
 use curlew_rules::{MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{CertifiedSegment, RowVerdict};
-use crate::block::CertifiedEvent;
-use crate::genesis::MAX_AUDITOR_COUNT;
-use crate::maintenance::day::WallTime;
+use crate::ids::MAX_AUDITOR_COUNT;
+use crate::report::RowVerdict;
 use crate::void::Exclusions;
-use crate::{AuditorId, CertificateError, Draw, IndexSet, Network, Outcomes, codec};
+use crate::wall_time::WallTime;
+use crate::{AuditorId, Draw, IndexSet, Network, Outcomes, codec};
 
 /// What the batches of one block have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,47 +110,4 @@ impl SettledBatch {
 /// Returns the leaf in the accumulator of a segment whose batches have the Merkle root `batch_root`.
 pub fn hash_accumulator_leaf(batch_root: Digest) -> Digest {
     Digest::compute("segment/leaf", batch_root)
-}
-
-/// Shows that a certified segment has a batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BatchProof {
-    /// The batch.
-    pub batch: SettledBatch,
-    /// The root of the tree of its commitments.
-    pub commitment_root: Digest,
-    /// The index of the batch in its segment.
-    pub batch_index: usize,
-    /// The number of batches in that segment.
-    pub batch_count: usize,
-    /// The Merkle proof of the batch in that segment.
-    pub batch_siblings: Vec<Digest>,
-    /// The index of that segment.
-    pub segment_index: usize,
-    /// The Merkle proof of that segment under the accumulator root of `certification`.
-    pub segment_siblings: Vec<Digest>,
-    /// The event that certified that segment or a later one.
-    pub certification: CertifiedEvent,
-}
-
-impl BatchProof {
-    /// Checks the proof, and returns the segment of its `certification`.
-    pub fn verify(&self, verifier: &BeaconVerifier) -> Result<CertifiedSegment, CertificateError> {
-        let segment = CertifiedSegment::from_event(&self.certification.event).filter(|segment| {
-            self.compute_accumulator_root(segment.header.index)
-                == Some(segment.header.accumulator_root)
-        });
-        let segment = segment.ok_or(CertificateError::NotOrdered(self.batch.first_position))?;
-        self.certification.verify(verifier)?;
-        Ok(*segment)
-    }
-
-    fn compute_accumulator_root(&self, last_index: u64) -> Option<Digest> {
-        let leaves = vec![(self.batch_index, self.batch.compute_leaf(self.commitment_root))];
-        let batch_root = merkle::compute_root(self.batch_count, leaves, &self.batch_siblings)?;
-        let leaves = vec![(self.segment_index, hash_accumulator_leaf(batch_root))];
-        let segment_count = usize::try_from(last_index).ok()?.checked_add(1)?;
-        merkle::compute_root(segment_count, leaves, &self.segment_siblings)
-    }
 }

@@ -7,29 +7,10 @@
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Digest, InvalidSignature, Keystore, Signature, SignedDigest, merkle};
-use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::report::SignedVotes;
+use crate::report::{RowVerdict, SignedVotes};
 use crate::{AuditorId, MAX_BATCH_SIZE, Network, NodeId, codec};
-
-/// The outcome of one position. An honest holder votes on a position under one proof root only, the
-/// accepted one, so the position identifies what it evaluated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowVerdict {
-    /// The transaction.
-    pub position: u64,
-    /// The policy that the rules were evaluated under.
-    pub policy_version: u64,
-    /// The outcome of each rule.
-    pub outcome: Outcome,
-}
-
-impl RowVerdict {
-    fn compute_leaf(&self) -> Digest {
-        codec::hash("endorsement/verdict", self)
-    }
-}
 
 fn build_tree(verdicts: &[RowVerdict]) -> MerkleTree {
     MerkleTree::new(verdicts.iter().map(RowVerdict::compute_leaf).collect())

@@ -7,33 +7,17 @@
 mod batch;
 mod endorsement;
 
-use bytes::Bytes;
-use curlew_beacon::BeaconVerifier;
 use curlew_crypto::Digest;
-use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
-pub use self::batch::{
-    BatchProof, BatchResult, OrderingBlock, SettledBatch, hash_accumulator_leaf,
-};
-pub use self::endorsement::{EndorsedVerdict, Endorsement, EndorsementRequest, RowVerdict};
-use crate::block::{CertifiedEvent, Event};
-use crate::certificate::SegmentProof;
-use crate::entry::Tag;
+pub use self::batch::{BatchResult, OrderingBlock, SettledBatch, hash_accumulator_leaf};
+pub use self::endorsement::{EndorsedVerdict, Endorsement, EndorsementRequest};
 use crate::{FirmId, codec};
 
 /// How many segments a ledger node builds and reports ahead of the certified ones.
 pub const MAX_UNCERTIFIED_COUNT: u64 = 16;
 /// The most blocks that one segment covers. A reader applies about so many after the latest segment.
 pub const MAX_SEGMENT_BLOCK_COUNT: u64 = 1024;
-/// The most blobs in one request or reply.
-pub const MAX_BLOB_COUNT: usize = 256;
-/// The most subjects in one [`SubjectQuery`].
-pub const MAX_SUBJECT_COUNT: usize = 1024;
-/// The most heights in its reply.
-pub const MAX_CHUNK_HEIGHT_COUNT: usize = 1 << 16;
-/// The most batch proofs in one request or reply.
-pub const MAX_BATCH_PROOF_COUNT: usize = 64;
 
 /// The location and the digest of an immutable byte string in a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,19 +89,6 @@ pub struct CertifiedSegment {
     pub floor: Floor,
 }
 
-impl CertifiedSegment {
-    /// Returns the segment that `event` certifies, if it certifies one.
-    pub fn from_event(event: &Event) -> Option<&Self> {
-        let Event::Segment(SegmentEvent::Certified(segment)) = event else { return None };
-        Some(segment)
-    }
-
-    /// Like [`Self::from_event`], if the ledger has signed the event.
-    pub fn verify(certified: &CertifiedEvent, verifier: &BeaconVerifier) -> Option<Self> {
-        Self::from_event(&certified.event).filter(|_| certified.verify(verifier).is_ok()).copied()
-    }
-}
-
 /// A change of the ledger's segments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "snake_case")]
@@ -126,53 +97,4 @@ pub enum SegmentEvent {
     Ended,
     /// The next segment is certified.
     Certified(Box<CertifiedSegment>),
-}
-
-/// A request to a ledger node about segments.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SegmentRequest {
-    /// Asks for the event that certified the latest segment.
-    Latest,
-    /// Asks for blobs.
-    Blobs(#[serde(deserialize_with = "deserialize_bounded::<MAX_BLOB_COUNT, _, _>")] Vec<BlobId>),
-    /// Asks for the batches that start at these positions.
-    Batches(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_PROOF_COUNT, _, _>")] Vec<u64>,
-    ),
-    /// Asks for the proof of the verdicts of a position.
-    Proof(u64),
-    /// Asks which chunks of the requesting member's log have some subjects. From member version 4 on.
-    Subjects(SubjectQuery),
-}
-
-/// Selects the chunks of one member's log that have a transaction of one of some subjects.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SubjectQuery {
-    /// The last block of the segments to search.
-    pub height: u64,
-    /// The id tags of payments, and the subjects of statements.
-    #[serde(deserialize_with = "deserialize_bounded::<MAX_SUBJECT_COUNT, _, _>")]
-    pub subjects: Vec<Tag>,
-}
-
-/// The unverified reply to the [`SegmentRequest`] of the same name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SegmentReply {
-    /// `None` if the node knows no certified segment.
-    Latest(Option<Box<CertifiedEvent>>),
-    /// A prefix of the requested blobs, compressed.
-    Blobs(#[serde(deserialize_with = "deserialize_bounded::<MAX_BLOB_COUNT, _, _>")] Vec<Bytes>),
-    /// Those of the requested batches that the node's segments have.
-    Batches(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_PROOF_COUNT, _, _>")]
-        Vec<BatchProof>,
-    ),
-    /// `None` if the node's segments have no verdict for the position.
-    Proof(Option<Box<SegmentProof>>),
-    /// The last heights of the segments with the selected chunks, ascending.
-    Subjects(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_CHUNK_HEIGHT_COUNT, _, _>")] Vec<u64>,
-    ),
-    /// The node has not indexed the segments of a [`SubjectQuery`] yet.
-    Unindexed,
 }

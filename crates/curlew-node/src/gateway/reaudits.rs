@@ -12,9 +12,8 @@ use curlew_indexer::index::Index;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::PartRequest;
 use curlew_messages::NodeId;
-use curlew_messages::maintenance::reaudit::{
-    KeyEncodingStart, ReauditCertificate, Recorded, Recording, Verdict, VoteRequest,
-};
+use curlew_messages::certificate::{ReauditCertificate, VoteRequest};
+use curlew_messages::maintenance::reaudit::{KeyEncodingStart, Recorded, Recording, Verdict};
 use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 

@@ -11,7 +11,7 @@ use curlew_indexer::index::Index;
 use curlew_indexer::skipped_log::{SkippedLog, Unresolved};
 use curlew_indexer::subjects::Subject;
 use curlew_messages::ProtocolVersion;
-use curlew_messages::segment::MAX_SUBJECT_COUNT;
+use curlew_messages::segment_requests::MAX_SUBJECT_COUNT;
 use curlew_segments::{History, create_data_error};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;

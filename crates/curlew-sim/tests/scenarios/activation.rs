@@ -3,10 +3,11 @@
 use curlew_ledger::Ledger;
 use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::block::Event;
-use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
+use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::genesis::GENESIS_VERSION;
 use curlew_messages::maintenance::day::{TimeAttestation, WallTime};
 use curlew_messages::maintenance::{Approval, Motion};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::{FirmId, NodeId, ProtocolVersion};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Fixture};

@@ -3,15 +3,14 @@
 use curlew_crypto::{Digest, Keystore};
 use curlew_ledger::Ledger;
 use curlew_messages::block::Event;
-use curlew_messages::entry::{
-    Entry, EntryBody, SessionOpening, Submission, Tag, TransactionRecord,
-};
+use curlew_messages::entry::{Entry, EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::firm_counts::check_removal;
 use curlew_messages::genesis::Firm;
 use curlew_messages::maintenance::day::{TimeAttestation, WallTime};
 use curlew_messages::maintenance::{Approval, AuditorChange, Departure, Motion};
 use curlew_messages::report::{Acknowledgement, Report};
 use curlew_messages::roster::RosterChange::{self, AddFirm, DrainFirm, RotateLedgerKeys};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::witness::ReceiptReport;
 use curlew_messages::{AuditorId, FirmId, IndexSet, NodeId, codec};
 use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, SizeClass, TransactionKind};

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::block::{BlockResult, Event};
-use curlew_messages::entry::{EntryBody, SessionOpening, Submission, Tag, TransactionRecord};
+use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::report::{Report, Vote};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::witness::Seal;
 use curlew_messages::{Outcomes, codec};
 use curlew_rules::{

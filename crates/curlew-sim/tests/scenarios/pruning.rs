@@ -10,7 +10,7 @@ use curlew_messages::certificate::{
     Certificate, HolderSignature, SegmentProof, TransactionCertificate,
 };
 use curlew_messages::message::Message;
-use curlew_messages::segment::{SegmentReply, SegmentRequest};
+use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
 use curlew_messages::{AuditorId, FirmId, NodeId, codec};
 use curlew_rules::Outcome;
 use curlew_segments::{compress_blob, decompress_blob, may_read_blob};

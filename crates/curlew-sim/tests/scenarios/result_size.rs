@@ -4,8 +4,9 @@ use curlew_crypto::Digest;
 use curlew_ledger::Ledger;
 use curlew_messages::block::{BlockResult, Event};
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::{EntryBody, SessionOpening, Submission, Tag, TransactionRecord};
+use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::report::{Acknowledgement, Report, Vote};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::{AuditorId, IndexSet, Outcomes};
 use curlew_rules::{
     Currency, MemberId, Outcome, PublicTerms, SettlementDate, SizeClass, TransactionKind,

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey, SoftwareKeystore};
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::block::{BlockResult, Event};
-use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
+use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
 use curlew_messages::liveness::{Findings, LivenessReport};
 use curlew_messages::roster::RosterChange::*;
 use curlew_messages::roster::{RosterChange, RosterError, Status};
+use curlew_messages::shards::SessionOpening;
 use curlew_messages::{Draw, Network, NodeId, codec};
 use curlew_sim::{Config, Fixture};
 

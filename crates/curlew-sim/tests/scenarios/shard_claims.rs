@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::block::{Batch, Event};
-use curlew_messages::entry::{EntryBody, SessionOpening, Submission, Tag, TransactionRecord};
-use curlew_messages::shards::{ReplicaId, ShardClaim, ShardSet};
+use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
+use curlew_messages::shards::{ReplicaId, SessionOpening, ShardClaim, ShardSet};
 use curlew_rules::{
     Currency, PublicTerms, SettlementDate, SizeClass, StatementPart, TransactionKind,
 };

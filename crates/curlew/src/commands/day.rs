@@ -6,7 +6,7 @@ use clap::{Args, Subcommand};
 use curlew_client::api::{
     DailyCertificateQuery, DayQuery, DayReport, DayStatus, ExposurePage, ExposureQuery, Verdict,
 };
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::certificate::DailyCertificate;
 use curlew_messages::maintenance::day::{DaysStatus, Group, WallTime};
 use curlew_rules::{Currency, SettlementDate};
 use serde_json::json;

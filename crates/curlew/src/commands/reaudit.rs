@@ -9,9 +9,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::{LedgerSession, wait_for_response};
+use curlew_messages::certificate::ReauditCertificate;
 use curlew_messages::maintenance::reaudit::{
-    KeyEncodingStart, ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult,
-    RuleVersion, list_gaps,
+    KeyEncodingStart, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Setting, Status};
 use curlew_messages::{Network, NodeId};

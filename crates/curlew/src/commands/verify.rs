@@ -11,9 +11,9 @@ use clap::Args;
 use curlew_crypto::Digest;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_messages::Genesis;
-use curlew_messages::certificate::{Claims, TransactionCertificate};
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::reaudit::ReauditCertificate;
+use curlew_messages::certificate::{
+    Claims, DailyCertificate, ReauditCertificate, TransactionCertificate,
+};
 use curlew_node::config::load_genesis;
 use curlew_rules::{Finality, ObjectsOnly};
 use futures::TryStreamExt;

@@ -6,7 +6,8 @@ use std::fs;
 use curlew::cluster::Role;
 use curlew_messages::codec;
 use curlew_messages::message::Message;
-use curlew_messages::segment::{SegmentHeader, SegmentRequest};
+use curlew_messages::segment::SegmentHeader;
+use curlew_messages::segment_requests::SegmentRequest;
 use walkdir::WalkDir;
 
 use crate::harness::disks::{list_nodes, prune_blocks};

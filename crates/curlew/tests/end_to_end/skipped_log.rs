@@ -5,7 +5,7 @@ use std::fs;
 use curlew::cluster::Role;
 use curlew_messages::codec;
 use curlew_messages::message::Message;
-use curlew_messages::segment::SegmentRequest;
+use curlew_messages::segment_requests::SegmentRequest;
 use serde_json::json;
 
 use crate::advice::{assert_same_advice, run_advice_verify};

@@ -145,7 +145,7 @@ fn certificate_proves_exactly_its_claims() {
     let text = serde_json::to_string(&certificate).unwrap();
     let verify_edited = |from: &str, to: &str| {
         assert!(text.contains(from), "{from} is not in {text}");
-        let edited: curlew_messages::maintenance::checkpoint::DailyCertificate =
+        let edited: curlew_messages::certificate::DailyCertificate =
             serde_json::from_str(&text.replace(from, to)).unwrap();
         edited.verify(genesis).map(|claims| claims.daily_conservation)
     };

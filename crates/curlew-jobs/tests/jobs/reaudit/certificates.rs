@@ -1,7 +1,6 @@
 //! The offline verification of re-audit verdicts.
 
-use curlew_messages::certificate::FinalVerdict;
-use curlew_messages::maintenance::reaudit::ReauditCertificate;
+use curlew_messages::certificate::{FinalVerdict, ReauditCertificate};
 use curlew_messages::{AuditorId, NodeId};
 
 use super::*;

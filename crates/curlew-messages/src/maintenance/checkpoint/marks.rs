@@ -45,7 +45,7 @@ impl RuleMarks {
         self != Self::None
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         !self.is_set()
     }
 

@@ -8,8 +8,7 @@ use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
 use super::{DailyOutcomes, Plan, Predecessor, StatementId};
-use crate::block::PolicyId;
-use crate::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
+use crate::ids::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, PolicyId};
 use crate::maintenance::day::{Group, PartPositions};
 use crate::maintenance::{DiskCounter, Losses, PositionSet, TOTALS_START};
 use crate::{AuditorId, Committee, Draw, FirmId, Network};

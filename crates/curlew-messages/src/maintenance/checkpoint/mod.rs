@@ -1,6 +1,5 @@
 //! The messages, reports and certificates of checkpoints.
 
-mod certificate;
 mod fixed_totals;
 mod marks;
 mod message;
@@ -10,7 +9,6 @@ mod report;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
 pub use self::fixed_totals::{FixedTotals, MEMBER_VECTOR_CURRENCY, Sender, TotalsShare};
 pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{

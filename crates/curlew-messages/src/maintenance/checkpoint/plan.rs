@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     DailyOutcomes, DailyReport, DailyVerdict, FixedTotals, RuleMarks, RuleOutcome, SubjectOutcome,
 };
-use crate::block::PolicyId;
+use crate::ids::PolicyId;
 use crate::maintenance::day::{Group, PartPositions};
 
 /// One revision of a balance statement.

@@ -6,6 +6,7 @@ mod group;
 mod phases;
 
 pub use self::calendar::{BarReason, Calendar, DayEvent, Filing, Phase};
-pub use self::clock::{ClockReading, TimeAttestation, WallTime};
+pub use self::clock::{ClockReading, TimeAttestation};
 pub use self::group::{Group, PartPositions};
 pub use self::phases::{ClockStep, DateStatus, DaysStatus};
+pub use crate::wall_time::WallTime;

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use curlew_rules::{DayStatus, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::WallTime;
 use crate::FirmId;
-use crate::maintenance::DayWindows;
+use crate::schedule::DayWindows;
+use crate::wall_time::WallTime;
 
 /// The settlement dates in a ledger node's status.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,8 +8,9 @@ use itertools::Itertools;
 use super::Motion;
 use crate::genesis::{Auditor, Member};
 use crate::maintenance::reaudit::RuleVersion;
-use crate::maintenance::{AuditorChange, Departure, Schedule, Setting};
+use crate::maintenance::{AuditorChange, Departure};
 use crate::roster::RosterChange;
+use crate::schedule::{Schedule, Setting};
 use crate::upgrade::ProtocolChange;
 use crate::{FirmId, Network, NodeId};
 

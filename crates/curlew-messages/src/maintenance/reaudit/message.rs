@@ -1,31 +1,15 @@
 //! The request, events and posts of a re-audit.
 
-use std::fmt;
 use std::ops::Range;
 
 use curlew_crypto::{Signature, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::{Rule, Summary, Verdicts, Vote};
+use super::rule_version::RuleVersion;
+use super::{Summary, Verdicts, Vote};
 use crate::AuditorId;
-use crate::block::PolicyId;
+use crate::ids::PolicyId;
 use crate::maintenance::{Losses, PositionSet};
-
-/// A rule under one policy version. A transaction has at most one verdict for each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RuleVersion {
-    /// The rule.
-    pub rule: Rule,
-    /// The policy.
-    pub policy: PolicyId,
-}
-
-impl fmt::Display for RuleVersion {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} under policy version {}", self.rule.name(), self.policy.version)
-    }
-}
 
 /// What a quorum of firms approves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,39 +2,11 @@
 
 use std::ops::Range;
 
-use curlew_rules::MemberId;
 use itertools::Either;
 
-use super::{Recorded, RuleVersion, SignedSummary, Verdict};
-use crate::block::{CertifiedBlock, Event};
+use super::vote::RuleResult;
+use super::{Recorded, RuleVersion, SignedSummary};
 use crate::maintenance::MaintenanceEvent;
-
-/// A [`Verdict`] without its member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RuleResult {
-    /// The transaction.
-    pub position: u64,
-    /// Whether the rule passes.
-    pub passes: bool,
-    /// [`Verdict::is_unverified`].
-    pub is_unverified: bool,
-    /// [`Verdict::is_unauthenticated`].
-    pub is_unauthenticated: bool,
-}
-
-impl RuleResult {
-    /// Adds the `member` that submitted the transaction.
-    pub fn to_verdict(self, member: MemberId) -> Verdict {
-        let Self { position, passes, is_unverified, is_unauthenticated } = self;
-        Verdict { position, member, passes, is_unverified, is_unauthenticated }
-    }
-}
-
-impl From<Verdict> for RuleResult {
-    fn from(Verdict { position, passes, is_unverified, is_unauthenticated, .. }: Verdict) -> Self {
-        Self { position, passes, is_unverified, is_unauthenticated }
-    }
-}
 
 /// The verdicts in one event.
 #[derive(Clone, Copy)]
@@ -46,17 +18,6 @@ pub enum Recording<'a> {
 }
 
 impl<'a> Recording<'a> {
-    /// Returns the verdicts that `block` records, with the indices of their events.
-    pub fn list_in_block(block: &'a CertifiedBlock) -> impl Iterator<Item = (usize, Self)> {
-        let events = block.result.events.iter().enumerate();
-        events.filter_map(|(index, event)| Some((index, Self::from_event(event)?)))
-    }
-
-    /// Returns the verdicts that `event` records, if it records any.
-    pub fn from_event(event: &'a Event) -> Option<Self> {
-        Self::from_maintenance_event(event.as_maintenance()?)
-    }
-
     /// Returns the verdicts that `event` records, if it records any.
     pub fn from_maintenance_event(event: &'a MaintenanceEvent) -> Option<Self> {
         match event {

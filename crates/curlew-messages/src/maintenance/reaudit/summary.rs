@@ -142,7 +142,7 @@ impl Summary {
 
     /// Returns the verdict of `position`, if it has one and `senders` are those of the positions with
     /// verdicts in its chunk.
-    pub(super) fn find_verdict(&self, position: u64, senders: &[u8]) -> Option<Verdict> {
+    pub(crate) fn find_verdict(&self, position: u64, senders: &[u8]) -> Option<Verdict> {
         let chunk_index = position.checked_sub(self.range.start)? / SENDER_CHUNK_LENGTH;
         self.sender_digests.get(chunk_index as usize).filter(|&&it| it == hash_senders(senders))?;
         let mut results = self.iter_results(self.get_sender_chunk(position)).zip(senders);

@@ -93,7 +93,7 @@ impl Verdicts {
             .filter(|verdict| verdict.position == position)
     }
 
-    pub(super) fn contains(&self, verdict: Verdict) -> bool {
+    pub(crate) fn contains(&self, verdict: Verdict) -> bool {
         self.find_verdict(verdict.position) == Some(verdict)
     }
 
@@ -139,7 +139,7 @@ impl Vote {
     }
 
     /// Returns the first segment that has `verdict`, as signed by `auditor`.
-    pub(super) fn detach_segment(
+    pub(crate) fn detach_segment(
         &self,
         auditor: AuditorId,
         verdict: Verdict,
@@ -175,7 +175,7 @@ pub struct SignedVerdicts {
 }
 
 impl SignedVerdicts {
-    pub(super) fn verify(
+    pub(crate) fn verify(
         &self,
         network: &Network,
         rule_version: RuleVersion,
@@ -248,4 +248,31 @@ fn verify_root(
 ) -> Result<(), InvalidSignature> {
     let public_key = network.get_public_key(NodeId::Auditor(auditor)).ok_or(InvalidSignature)?;
     public_key.verify(hash_vote(network, rule_version, root).as_ref(), signature)
+}
+
+/// A [`Verdict`] without its member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RuleResult {
+    /// The transaction.
+    pub position: u64,
+    /// Whether the rule passes.
+    pub passes: bool,
+    /// [`Verdict::is_unverified`].
+    pub is_unverified: bool,
+    /// [`Verdict::is_unauthenticated`].
+    pub is_unauthenticated: bool,
+}
+
+impl RuleResult {
+    /// Adds the `member` that submitted the transaction.
+    pub fn to_verdict(self, member: MemberId) -> Verdict {
+        let Self { position, passes, is_unverified, is_unauthenticated } = self;
+        Verdict { position, member, passes, is_unverified, is_unauthenticated }
+    }
+}
+
+impl From<Verdict> for RuleResult {
+    fn from(Verdict { position, passes, is_unverified, is_unauthenticated, .. }: Verdict) -> Self {
+        Self { position, passes, is_unverified, is_unauthenticated }
+    }
 }

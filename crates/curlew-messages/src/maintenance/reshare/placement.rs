@@ -9,7 +9,7 @@ use std::hint::select_unpredictable;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher};
 
-use crate::genesis::MAX_FIRM_COUNT;
+use crate::ids::MAX_FIRM_COUNT;
 use crate::roster::Status;
 use crate::{AuditorId, Committee, Draw, Network};
 

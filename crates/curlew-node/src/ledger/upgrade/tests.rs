@@ -6,12 +6,10 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use curlew_messages::block::BlockResult;
-use curlew_messages::certificate::Certificate;
+use curlew_messages::certificate::{Certificate, DailyCertificate, ReauditCertificate};
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Entry;
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_rules::{MemberDirectory, Policy, PublicTerms};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use curlew_crypto::{Keystore, PublicKey, SoftwareKeystore};
 use curlew_ledger::Ledger;
 use curlew_messages::block::BlockResult;
-use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
+use curlew_messages::entry::{EntryBody, Tag};
 use curlew_messages::genesis::{Auditor, AuditorId, Firm, FirmId};
 use curlew_messages::maintenance::day::{ClockReading, TimeAttestation, WallTime};
 use curlew_messages::maintenance::reaudit::{Request, Rule, RuleVersion};
@@ -18,6 +18,7 @@ use curlew_messages::maintenance::{
     MaintenanceEvent, Motion, Proposal, Setting,
 };
 use curlew_messages::roster::{RosterChange, RosterChanges};
+use curlew_messages::shards::SessionOpening;
 use curlew_rules::{Currency, LimitRow, Policy, PolicyPart, ScreeningKey, SizeClass};
 use curlew_sim::FIRST_DATE;
 use curlew_sim::{Config, Fixture};

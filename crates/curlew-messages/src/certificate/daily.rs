@@ -5,9 +5,9 @@ use curlew_crypto::{Digest, THRESHOLD};
 use curlew_rules::{Currency, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointEvent, Completion, RuleMarks, Selection};
+use super::{CERTIFICATE_VERSION, FinalVerdict, verify_claims, verify_roster};
 use crate::block::{CertifiedEvent, Event};
-use crate::certificate::{CERTIFICATE_VERSION, FinalVerdict, verify_claims, verify_roster};
+use crate::maintenance::checkpoint::{CheckpointEvent, Completion, RuleMarks, Selection};
 use crate::maintenance::day::Group;
 use crate::maintenance::{JobId, MaintenanceEvent};
 use crate::report::SeatSet;

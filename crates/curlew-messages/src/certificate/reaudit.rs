@@ -8,16 +8,14 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{
+use super::{CERTIFICATE_VERSION, CertificateError, FinalVerdict, verify_claims, verify_roster};
+use crate::block::{CertifiedEvent, Event};
+use crate::entry::{Entry, EntryBody};
+use crate::ids::MAX_AUDITOR_COUNT;
+use crate::maintenance::reaudit::{
     KeyEncodingStart, ReauditPost, Recorded, Recording, Rule, SignedSummary, SignedVerdicts,
     Verdict,
 };
-use crate::block::{CertifiedEvent, Event};
-use crate::certificate::{
-    CERTIFICATE_VERSION, CertificateError, FinalVerdict, verify_claims, verify_roster,
-};
-use crate::entry::{Entry, EntryBody};
-use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::{MaintenanceEvent, Post, PostBody};
 use crate::roster::RosterChanges;
 use crate::{AuditorId, Genesis, Network, NodeId, codec};
@@ -122,7 +120,9 @@ impl VoteRequest {
     }
 
     /// Returns the unverified vote of a re-audit that `entry` holds, with its author.
-    pub fn decode_vote(entry: &[u8]) -> Option<(crate::AuditorId, super::Vote)> {
+    pub fn decode_vote(
+        entry: &[u8],
+    ) -> Option<(crate::AuditorId, crate::maintenance::reaudit::Vote)> {
         match codec::decode::<Entry>(entry).ok()?.body {
             EntryBody::Post(Post {
                 auditor,

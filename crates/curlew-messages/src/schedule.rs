@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::day::WallTime;
+use crate::wall_time::WallTime;
 
 const DAY_MS: u64 = 24 * 3_600_000;
 /// The shortest interval or retention that the ledger accepts.

@@ -1,4 +1,4 @@
-//! For `#[serde(with)]`: answers as the differences of their positions, then all their bytes.
+//! A holder's answer. For `#[serde(with)]`, this module encodes a list of answers as the differences of their positions, then all their bytes.
 //!
 //! In ascending order an answer takes about 33 bytes, however long the ledger is.
 
@@ -6,8 +6,6 @@ use curlew_proof::ANSWER_LENGTH;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
-
-use crate::message::Answer;
 
 pub(crate) fn serialize<S: Serializer>(answers: &[Answer], sink: S) -> Result<S::Ok, S::Error> {
     let mut previous = 0;
@@ -31,6 +29,16 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(source: D) -> Result<Vec<An
         Answer { position, bytes }
     };
     Ok(differences.into_iter().zip(bytes.as_chunks().0).map(create_answer).collect())
+}
+
+/// One holder's answer for one transaction.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Answer {
+    /// The transaction.
+    pub position: u64,
+    /// A linear function of the holder's share.
+    #[serde(with = "serde_bytes")]
+    pub bytes: [u8; ANSWER_LENGTH],
 }
 
 #[cfg(test)]
