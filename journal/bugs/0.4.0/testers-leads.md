@@ -32,7 +32,7 @@ still gives the receipt, because a client without an idempotency key gets no sec
 Each claim already states its member's number of processes. The ledger now keeps the latest, and `require` expects all of them. The sessions would not do, since they outlast a removed
 process. `protocol status` still lists only the replicas that run, because it must work on a halted ledger.
 
-## An early `pending` at a takeover: open, K13
+## An early `pending` at a takeover (K13)
 
 A resubmission of a refused payment is lost with its owner before the ledger orders it. The next owner then has only the refusal.
 
@@ -41,4 +41,10 @@ A resubmission of a refused payment is lost with its owner before the ledger ord
 | Resume the payment. | A lookup can have shown `pending` and then `refused`, which is final, so the client may have paid under another id. |
 | Answer `refused`. | It needs a read barrier, and ends a payment that the client's retry would get accepted. |
 | Wait until the timeout. | The same `pending`, later. |
-| **End the wait with `pending` and `curlew-incomplete`.** | Kept. Only the client can decide to submit again. |
+| End the wait with `pending` and `curlew-incomplete`. | The first choice. It ended every such wait, although a lookup rarely falls into the takeover. |
+| Answer a resubmission only once it is ordered. | A large file on a slow link would get 503 after 10 s. |
+| **Resume it unless its refusal may have been reported.** | Built. |
+
+Only a shard's owner reports a refusal. Each process therefore keeps the last foreign session of each shard, and the ids that it has reported as refused since. The coordinator names the
+admitting session, and the payment resumes if that is the last one and its id is not in the set. Otherwise only the client can decide, and its wait still ends. That includes a second claim of the
+shard before the ordering. One bounded set came, and no timer. Each of the two conditions has a test in `stale_owners.rs` that fails without it.

@@ -390,11 +390,14 @@ impl ReplicaContext<'_> {
         self.replicas.coordinator.item_count -= open.request.count_items();
         let (mut revisions, mut results) = (Vec::new(), Vec::new());
         for (owner, Participant { indices, reply }) in participants {
-            let Some(Reply::Admitted { revisions: selected, states }) = reply else { continue };
+            let Some(Reply::Admitted { revisions: selected, states, session }) = reply else {
+                continue;
+            };
             revisions = selected;
             // The parts of statements have one owner, and no listed indices.
             let indices = indices.into_iter().chain(0..);
-            results.extend(indices.zip(states).map(|(index, state)| (index, owner, state.0)));
+            results
+                .extend(indices.zip(states).map(|(index, state)| (index, owner, session, state.0)));
         }
         results.sort_by_key(|&(index, ..)| index);
         let payments = match open.request {
@@ -408,7 +411,7 @@ impl ReplicaContext<'_> {
         };
         let early_updates = foldhash::HashMap::from_iter(early_updates);
         let (id_tags, states) = (payments.into_iter().zip(results))
-            .map(|(payment, (_, owner, state))| {
+            .map(|(payment, (_, owner, session, state))| {
                 let (id_tag, mut owner, mut state) = (payment.id_tag, Some(owner), state);
                 match early_updates.get(&id_tag).filter(|_| !state.satisfies(Wait::Verdict)) {
                     Some(&Progress::State(later)) => state = later,
@@ -417,7 +420,13 @@ impl ReplicaContext<'_> {
                 }
                 // The id of a rejected item can belong to other content, whose clients keep waiting.
                 if !state.is_rejection() {
-                    self.replicas.forwarded.add_payment(payment, owner, state, self.client_outputs);
+                    self.replicas.forwarded.add_payment(
+                        payment,
+                        owner,
+                        session,
+                        state,
+                        self.client_outputs,
+                    );
                 }
                 (id_tag, state)
             })

@@ -18,10 +18,18 @@ use crate::error::GatewayError;
 use crate::requests::ClientOutput;
 use crate::tags::TaggedPayment;
 
+struct PendingPayment {
+    payment: Box<TaggedPayment>,
+    /// The replica that pursues it.
+    owner: Option<ReplicaId>,
+    /// The session that has admitted it.
+    session: u64,
+}
+
 #[derive(Default)]
 pub(super) struct ForwardedPayments {
-    /// By id tag, each undecided payment and the replica that pursues it.
-    pending: HashMap<Tag, (Box<TaggedPayment>, Option<ReplicaId>)>,
+    /// By id tag, each undecided payment.
+    pending: HashMap<Tag, PendingPayment>,
     /// Whether one of `pending` may have no replica.
     has_unassigned_payment: bool,
     /// By id tag, the position of each accepted payment that lacks its verdicts.
@@ -37,17 +45,18 @@ impl ForwardedPayments {
         self.pending.keys().chain(self.accepted.keys()).copied().collect()
     }
 
-    /// Follows `payment`, which `owner` has admitted in `state`.
+    /// Follows `payment`, which `owner` has admitted in `session` and `state`.
     pub(super) fn add_payment(
         &mut self,
         mut payment: TaggedPayment,
         owner: Option<ReplicaId>,
+        session: u64,
         state: PaymentState,
         outputs: &mut Vec<ClientOutput>,
     ) {
         let TaggedPayment { id_tag, content_tag, .. } = payment;
         if let Entry::Occupied(earlier) = self.pending.entry(id_tag)
-            && !earlier.get().0.matches_content_tag(content_tag)
+            && !earlier.get().payment.matches_content_tag(content_tag)
         {
             earlier.remove();
             outputs.push(ClientOutput::Interrupted(vec![id_tag]));
@@ -57,16 +66,17 @@ impl ForwardedPayments {
             Some(position) => drop(self.accepted.insert(id_tag, position)),
             None => {
                 self.has_unassigned_payment |= owner.is_none();
-                let earlier_as_of = self.pending.get(&id_tag).map_or(0, |(it, _)| it.as_of);
+                let earlier_as_of = self.pending.get(&id_tag).map_or(0, |it| it.payment.as_of);
                 payment.as_of = payment.as_of.max(earlier_as_of);
-                self.pending.insert(id_tag, (Box::new(payment), owner));
+                self.pending
+                    .insert(id_tag, PendingPayment { payment: Box::new(payment), owner, session });
             }
         }
     }
 
     /// Marks for resumption the payments for whose shard and replica `is_selected` holds.
     pub(super) fn unassign_payments(&mut self, is_selected: impl Fn(Shard, ReplicaId) -> bool) {
-        for (payment, owner) in self.pending.values_mut() {
+        for PendingPayment { payment, owner, .. } in self.pending.values_mut() {
             let is_taken = owner.take_if(|it| is_selected(payment.get_shard(), *it)).is_some();
             self.has_unassigned_payment |= is_taken;
         }
@@ -83,7 +93,7 @@ impl ForwardedPayments {
         let (mut states, mut conflicts) = (Vec::with_capacity(updates.len()), Vec::new());
         for (id_tag, progress) in updates {
             let pending = match self.pending.entry(id_tag) {
-                Entry::Occupied(entry) if entry.get().1 == Some(sender) => Some(entry),
+                Entry::Occupied(entry) if entry.get().owner == Some(sender) => Some(entry),
                 _ => None,
             };
             match (progress, pending) {
@@ -102,7 +112,7 @@ impl ForwardedPayments {
                     states.extend(is_awaited.then_some((id_tag, state)));
                 }
                 (Progress::Returned, Some(entry)) => {
-                    (entry.into_mut().1, self.has_unassigned_payment) = (None, true);
+                    (entry.into_mut().owner, self.has_unassigned_payment) = (None, true);
                 }
                 (Progress::Conflict, Some(entry)) => conflicts.push(entry.remove_entry().0),
                 (_, None) => {}
@@ -122,17 +132,20 @@ impl ReplicaContext<'_> {
         let mut forwarded = std::mem::take(&mut self.replicas.forwarded);
         forwarded.has_unassigned_payment = false;
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for (payment, owner) in forwarded.pending.values_mut().filter(|it| it.1.is_none()) {
+        let unassigned = forwarded.pending.values_mut().filter(|it| it.owner.is_none());
+        for PendingPayment { payment, owner, session } in unassigned {
             *owner = self.find_reachable_owner(payment.get_shard());
             match *owner {
-                Some(owner) => lists.entry(owner).or_default().push(WirePayment(*payment.clone())),
+                Some(owner) => {
+                    lists.entry(owner).or_default().push((WirePayment(*payment.clone()), *session))
+                }
                 None => forwarded.has_unassigned_payment = true,
             }
         }
         self.replicas.forwarded = forwarded;
         for (owner, mut payments) in lists {
             // The order of a hash map would make a simulation irreproducible.
-            payments.sort_by_cached_key(|payment| payment.0.id_tag);
+            payments.sort_by_cached_key(|(payment, _)| payment.0.id_tag);
             self.send_to_replica(owner, ReplicaMessage::Resume(payments));
         }
     }

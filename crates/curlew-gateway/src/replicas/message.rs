@@ -35,8 +35,12 @@ impl ReplicaFrame {
     /// Returns the id tags that handling the frame looks up in the index.
     pub fn list_id_tags(&self) -> Vec<Tag> {
         match &self.0 {
-            ReplicaMessage::Call { call: Call::Submit(payments), .. }
-            | ReplicaMessage::Resume(payments) => payments.iter().map(|it| it.0.id_tag).collect(),
+            ReplicaMessage::Call { call: Call::Submit(payments), .. } => {
+                payments.iter().map(|it| it.0.id_tag).collect()
+            }
+            ReplicaMessage::Resume(payments) => {
+                payments.iter().map(|(it, _)| it.0.id_tag).collect()
+            }
             ReplicaMessage::Call { call: Call::FindPayment(id_tag), .. } => vec![*id_tag],
             ReplicaMessage::Call { call: Call::Void(id_tags), .. } => id_tags.clone(),
             _ => Vec::new(),
@@ -69,8 +73,9 @@ pub(super) enum ReplicaMessage {
     Confirm {
         round: u64,
     },
-    /// Payments that an earlier owner admitted. Unlike a submission, it restarts no refused one.
-    Resume(Vec<WirePayment>),
+    /// Payments that an earlier owner admitted, each with that session. Unlike a submission, it restarts
+    /// none whose refusal a client may have seen.
+    Resume(Vec<(WirePayment, u64)>),
     /// From an owner to a coordinator.
     Updates(Vec<(Tag, Progress)>),
 }
@@ -94,7 +99,7 @@ pub(super) enum Call {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
-    Admitted { revisions: Vec<Revision>, states: Vec<WireState> },
+    Admitted { revisions: Vec<Revision>, states: Vec<WireState>, session: u64 },
     Found(Option<WireState>),
     Advice(AdviceResult),
     Evidence(Option<Box<Evidence>>),

@@ -10,6 +10,7 @@ mod forwarded;
 mod message;
 mod owner;
 mod records;
+mod reported_refusals;
 mod stall_probe;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ pub use self::message::ReplicaFrame;
 use self::message::{Denial, Progress, ReplicaMessage};
 use self::owner::Subscriptions;
 use self::records::RecordFetcher;
+use self::reported_refusals::ReportedRefusals;
 use self::stall_probe::StallProbe;
 use crate::admission::Admitter;
 use crate::error::GatewayError;
@@ -63,6 +65,7 @@ pub(crate) struct Replicas {
     coordinator: Coordinator,
     forwarded: ForwardedPayments,
     subscriptions: Subscriptions,
+    reported_refusals: ReportedRefusals,
     grants: Grants,
     /// The messages that this process has sent to itself.
     loopback: VecDeque<ReplicaMessage>,
@@ -86,6 +89,7 @@ impl Replicas {
             coordinator: Coordinator::default(),
             forwarded: ForwardedPayments::default(),
             subscriptions: Subscriptions::default(),
+            reported_refusals: ReportedRefusals::default(),
             grants: Grants::default(),
             loopback: VecDeque::new(),
         }
@@ -263,6 +267,7 @@ impl ReplicaContext<'_> {
         if claim.get_replica() != own && claim.failed_replicas.contains(&own) {
             self.replicas.failover.handle_fencing(now_ms);
         }
+        self.replicas.reported_refusals.update_sessions(self.ledger);
         self.abort_rounds_with(None);
         let has_moved = |shard, owner| claim.shards.contains(shard) && owner != claim.get_replica();
         self.replicas.forwarded.unassign_payments(has_moved);

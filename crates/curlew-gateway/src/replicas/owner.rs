@@ -14,6 +14,7 @@ use crate::admission::Admission;
 use crate::admission::payments::CheckedPayment;
 use crate::advice_log::AdviceCommand;
 use crate::error::GatewayError;
+use crate::ledger::sessions::Session;
 use crate::reads::lookup::Attempt;
 use crate::tags::TaggedPayment;
 
@@ -46,9 +47,13 @@ impl ReplicaContext<'_> {
                     .map_err(Denial::from);
                 admission.map(|admission| self.create_reply(coordinator, admission))
             }
-            Call::FindPayment(id_tag) => (self.reader().look_up_payment(id_tag)?)
-                .map(|state| Reply::Found(state.map(WireState)))
-                .map_err(|_| Denial::Deferred),
+            Call::FindPayment(id_tag) => {
+                let result = self.reader().look_up_payment(id_tag)?;
+                if let Ok(Some(state)) = result {
+                    self.replicas.reported_refusals.record_state(id_tag, state);
+                }
+                result.map(|state| Reply::Found(state.map(WireState))).map_err(|_| Denial::Deferred)
+            }
             Call::Void(id_tags) => (self.admitter().void_payments(now_ms, &id_tags)?)
                 .map(|states| Reply::Voided(states.into_iter().map(WireState).collect()))
                 .map_err(Denial::from),
@@ -92,28 +97,34 @@ impl ReplicaContext<'_> {
 
     /// Continues `payments`, of which the client knows that they are queued.
     ///
-    /// No attempt follows a refusal unless its batch was orphaned, because a lookup may have shown it. The
-    /// client may then have paid under another payment id. Nor does a correction continue that the ledger lacks, because
+    /// No attempt follows a refusal that a client may have seen since the admission, because it may
+    /// then have paid under another payment id. Nor does a correction continue that the ledger lacks, because
     /// the member may have repeated the current revision since.
     pub(super) fn resume_payments(
         &mut self,
         now_ms: u64,
         coordinator: ReplicaId,
-        payments: Vec<WirePayment>,
+        payments: Vec<(WirePayment, u64)>,
     ) -> Result<(), GatewayError> {
         // A revision must not get parts of two statements, so parts continue all together or not at all.
-        let (payments, parts): (Vec<_>, _) = (unwrap_payments(payments).into_iter())
-            .partition(|it| it.payment.kind == TransactionKind::Payment);
+        let (payments, parts): (Vec<_>, _) = (payments.into_iter())
+            .partition(|(it, _)| it.0.payment.kind == TransactionKind::Payment);
+        let payments = payments.into_iter().map(|(it, session)| (vec![it.0], Some(session)));
+        let parts = parts.into_iter().map(|(it, _)| it.0).collect();
         let mut updates = Vec::new();
-        for group in payments.into_iter().map(|payment| vec![payment]).chain([parts]) {
+        for (group, session) in payments.chain([(parts, None)]) {
             let mut is_lost_correction = false;
             for part in &group {
                 is_lost_correction |=
                     matches!(part.payment.kind, TransactionKind::Statement { revision: 1.., .. })
                         && self.reader().find_attempt(part)?.is_none();
             }
-            let can_continue =
-                |it: &CheckedPayment| !it.follows_refusal && !it.state.is_rejection();
+            let refusals = &self.replicas.reported_refusals;
+            let may_be_reported =
+                session.is_none_or(|it| refusals.may_be_reported(group[0].id_tag, it));
+            let can_continue = |it: &CheckedPayment| {
+                !(it.follows_refusal && may_be_reported || it.state.is_rejection())
+            };
             match self.reader().check_payments(now_ms, &group)? {
                 Ok(checked) if !is_lost_correction && checked.iter().all(can_continue) => {
                     let Admission { id_tags, states, .. } =
@@ -152,14 +163,18 @@ impl ReplicaContext<'_> {
         }
     }
 
+    /// Records that `coordinator` is told `states`, and subscribes it to the later ones.
     fn subscribe_coordinator(
         &mut self,
         coordinator: ReplicaId,
         id_tags: &[Tag],
         states: &[PaymentState],
     ) {
-        for (&id_tag, _) in id_tags.iter().zip(states).filter(|it| !it.1.satisfies(Wait::Verdict)) {
-            *self.replicas.subscriptions.entry(id_tag).or_default() |= 1 << coordinator.0;
+        for (&id_tag, &state) in id_tags.iter().zip(states) {
+            self.replicas.reported_refusals.record_state(id_tag, state);
+            if !state.satisfies(Wait::Verdict) {
+                *self.replicas.subscriptions.entry(id_tag).or_default() |= 1 << coordinator.0;
+            }
         }
     }
 
@@ -170,6 +185,10 @@ impl ReplicaContext<'_> {
         Admission { revisions, id_tags, states }: Admission,
     ) -> Reply {
         self.subscribe_coordinator(coordinator, &id_tags, &states);
-        Reply::Admitted { revisions, states: states.into_iter().map(WireState).collect() }
+        let session = match self.ledger.session {
+            Session::Open(number) => number,
+            Session::Opening => 0,
+        };
+        Reply::Admitted { revisions, states: states.into_iter().map(WireState).collect(), session }
     }
 }

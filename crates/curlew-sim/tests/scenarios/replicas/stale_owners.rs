@@ -91,28 +91,73 @@ fn former_owner_reports_no_refusal_of_an_accepted_payment() {
     assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");
 }
 
-/// The owner fails before the ledger has ordered the new attempt, so the next one has only the refusal.
-#[test]
-#[should_panic(expected = "the wait has ended early")]
-fn known_issue_wait_for_a_resubmitted_payment_outlasts_a_takeover() {
-    let mut simulation = start_replicas();
+/// Has a payment of the first process refused, and submits it again at the second. The first then fails before
+/// the ledger has ordered the new attempt, so the next owner has only the refusal.
+fn lose_new_attempt(simulation: &mut Simulation, record: &PaymentRecord) {
     let [owner, coordinator, _] = REPLICAS;
-    let record = create_payment(&simulation, owner, "a");
-    drop_deals(&mut simulation);
-    submit_once(&mut simulation, coordinator, &[&record]).unwrap();
+    drop_deals(simulation);
+    submit_once(simulation, coordinator, &[record]).unwrap();
     simulation.run_for(12_000);
-    capture_frames(&mut simulation, false, |message| match message {
+    capture_frames(simulation, false, |message| match message {
         Message::Entry(entry) => {
             codec::decode::<Entry>(entry).is_ok_and(|entry| entry.body.is_submission())
         }
         _ => false,
     });
-    let as_of = read_next_position(&simulation, coordinator);
-    let attempt = TaggedPayment { as_of, ..tag_payment(&simulation, &record) };
+    let as_of = read_next_position(simulation, coordinator);
+    let attempt = TaggedPayment { as_of, ..tag_payment(simulation, record) };
     simulation.execute_request(coordinator, Request::SubmitPayments(vec![attempt])).unwrap();
     assert_eq!(simulation.count_interruptions(coordinator), 0);
-    kill_replica(&mut simulation, owner);
-    deliver_all_frames(&mut simulation);
+    kill_replica(simulation, owner);
+    deliver_all_frames(simulation);
+}
+
+#[test]
+fn wait_for_a_resubmitted_payment_outlasts_a_takeover() {
+    for prefix in ["a", "b", "c", "d"] {
+        let mut simulation = start_replicas();
+        let record = create_payment(&simulation, REPLICAS[0], prefix);
+        lose_new_attempt(&mut simulation, &record);
+        simulation.run_for(10_000);
+        assert_eq!(simulation.count_interruptions(REPLICAS[1]), 0, "the wait has ended early");
+        assert_eq!(count_accepted(&simulation), 1);
+    }
+}
+
+/// Lets the third process answer `request` with the refusal while the coordinator is paused. With
+/// `has_further_takeover`, a process that has reported nothing then owns the shard.
+fn assert_refusal_stays_final(
+    create_request: fn(TaggedPayment) -> Request,
+    has_further_takeover: bool,
+) {
+    let (mut simulation, [_, coordinator, successor]) = (start_replicas(), REPLICAS);
+    let record = create_payment(&simulation, REPLICAS[0], "a");
+    lose_new_attempt(&mut simulation, &record);
+    let pause = simulation.begin_fault(Fault::Pause(coordinator));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| count_shards(it, successor) == 64));
+    let request = create_request(tag_payment(&simulation, &record));
+    let state = match simulation.execute_request(successor, request).unwrap() {
+        Response::Found(state) => state.unwrap(),
+        Response::Admitted(admission) => admission.states[0],
+        other => panic!("{other:?}"),
+    };
+    assert!(state.is_transient_refusal(), "{state:?}");
+    let crash = has_further_takeover.then(|| kill_replica(&mut simulation, successor));
+    crash.into_iter().for_each(|crash| simulation.end_fault(crash));
+    simulation.run_for(5000);
+    simulation.end_fault(pause);
     simulation.run_for(10_000);
-    assert_eq!(simulation.count_interruptions(coordinator), 0, "the wait has ended early");
+    assert_eq!(count_accepted(&simulation), 0);
+    assert!(simulation.count_interruptions(coordinator) > 0);
+}
+
+#[test]
+fn resubmitted_payment_is_not_resumed_after_the_next_owner_has_reported_its_refusal() {
+    assert_refusal_stays_final(|it| Request::FindPayment(it.id_tag), false);
+    assert_refusal_stays_final(|it| Request::SubmitPayments(vec![it]), false);
+}
+
+#[test]
+fn resubmitted_payment_is_not_resumed_after_an_owner_between_has_reported_its_refusal() {
+    assert_refusal_stays_final(|it| Request::FindPayment(it.id_tag), true);
 }

@@ -1,0 +1,53 @@
+//! Tells whether a client may have seen the refusal that a queued attempt follows.
+//!
+//! Until the ledger orders that attempt, the next owner of its shard has only the refusal. A refusal that it
+//! reports is final, so it may resume the attempt only before that, and only if no other owner came between.
+
+use std::collections::BTreeMap;
+
+use curlew_api::PaymentState;
+use curlew_messages::entry::Tag;
+use curlew_messages::shards::{Shard, ShardSet};
+use foldhash::HashSet;
+
+use crate::ledger::LedgerView;
+
+/// Beyond this many, the process forgets them and the sessions of their shards.
+const MAX_TAG_COUNT: usize = 32_768;
+
+#[derive(Default)]
+pub(super) struct ReportedRefusals {
+    /// By shard, the latest session of another process that has owned it.
+    foreign_sessions: BTreeMap<Shard, u64>,
+    /// The payments that this process has reported as refused since the claim of that session.
+    id_tags: HashSet<Tag>,
+}
+
+impl ReportedRefusals {
+    /// Must follow every claim of the member.
+    pub(super) fn update_sessions(&mut self, ledger: &LedgerView) {
+        let sessions = ledger.index_writer.cursor.sessions.iter();
+        for session in sessions.filter(|it| it.state != ledger.nonce) {
+            self.foreign_sessions.extend(session.shards.iter().map(|it| (it, session.number)));
+            self.id_tags.retain(|&id_tag| !session.shards.contains(Shard::from_id_tag(id_tag)));
+        }
+    }
+
+    /// Records that this process reports `state` for the payment with `id_tag`.
+    pub(super) fn record_state(&mut self, id_tag: Tag, state: PaymentState) {
+        if state.get_refusal_reason().is_none() {
+            return;
+        }
+        if self.id_tags.len() == MAX_TAG_COUNT {
+            let owned_shards = ShardSet::from_iter(self.id_tags.drain().map(Shard::from_id_tag));
+            self.foreign_sessions.retain(|&shard, _| !owned_shards.contains(shard));
+        }
+        self.id_tags.insert(id_tag);
+    }
+
+    /// Whether a refusal of the payment with `id_tag` may have been reported since `session` admitted it.
+    pub(super) fn may_be_reported(&self, id_tag: Tag, session: u64) -> bool {
+        self.foreign_sessions.get(&Shard::from_id_tag(id_tag)) != Some(&session)
+            || self.id_tags.contains(&id_tag)
+    }
+}
