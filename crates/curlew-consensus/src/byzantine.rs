@@ -5,30 +5,12 @@ use commonware_consensus::simplex::types::{Context, Notarize, Proposal, Vote};
 use commonware_cryptography::{ed25519, sha256};
 use commonware_p2p::{Recipients, Sender as _};
 use curlew_beacon::DividedShare;
-use serde::{Deserialize, Serialize};
 
 use crate::MAX_ELAPSED_MS;
 use crate::block::{Block, HashedBlock, Header};
 use crate::committee::ValidatorSet;
+use crate::config::Misbehavior;
 use crate::node::Node;
-
-/// How a Byzantine ledger node deviates from the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Misbehavior {
-    /// As leader, first sends some nodes a second block and a vote for it.
-    Equivocate,
-    /// Proposes blocks without entries.
-    Censor,
-    /// Claims the maximum elapsed time in each of its blocks.
-    InflateTime,
-    /// Sends no signature shares.
-    WithholdShares,
-    /// Sends signature shares that are valid points but wrong.
-    CorruptShares,
-    /// In a resharing, sends invalid shares to the two nodes that follow its own index.
-    CorruptDealings,
-}
 
 /// Returns the header to propose, and whether the block may hold entries.
 pub fn alter_proposal(node: &Node, header: Header, accepts_entries: bool) -> (Header, bool) {

@@ -11,7 +11,7 @@ use tokio::sync::{OnceCell, watch};
 
 use crate::block::{Block, HashedBlock, Header};
 use crate::committee::ValidatorSet;
-use crate::network::PeerKey;
+use crate::peer::PeerKey;
 use crate::storage::{Archive, Location};
 
 /// Blocks kept from each peer before consensus has asked for them.

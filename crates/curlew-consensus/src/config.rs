@@ -7,26 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::{Digest, Keystore, PublicKey};
-use serde::{Deserialize, Serialize};
 
 use crate::MAX_ELAPSED_MS;
-use crate::committee::{find_own_index, validate_peers};
-use crate::network::HostAliases;
-
-/// A ledger node as every ledger node knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    /// The application's name for the node, which outlasts epochs and changes of keys.
-    pub id: u16,
-    /// The keystore's identity key, which attests the beacon key and approves dealings.
-    pub identity: PublicKey,
-    /// The result of [`derive_consensus_key`](crate::derive_consensus_key).
-    pub consensus_key: PublicKey,
-    /// `host:port`, where the host is an IP address or a DNS name. In
-    /// [`next_peers`](crate::Execution::next_peers), an empty address stands for the one that each
-    /// node has for this `id` in [`Config::peers`].
-    pub address: String,
-}
+use crate::hosts::HostAliases;
+use crate::peer::{Peer, find_own_index, validate_peers};
 
 /// The configuration of one ledger node. Start from [`Config::new`].
 #[derive(Clone)]
@@ -68,7 +52,7 @@ pub struct Config {
     pub serve_peer: Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>,
     /// How this node deviates from the protocol.
     #[cfg(feature = "byzantine")]
-    pub misbehavior: Option<crate::Misbehavior>,
+    pub misbehavior: Option<Misbehavior>,
 }
 
 impl Config {
@@ -142,4 +126,23 @@ pub fn create_test_configs(ids: std::ops::Range<u16>) -> Vec<Config> {
     let peers: Vec<_> = ids.clone().map(create_peer).collect();
     let keystores = ids.map(|id| Arc::new(create_keystore(id)));
     keystores.map(|k| Config::new(k, Digest([1; 32]), peers.clone(), address, "".into())).collect()
+}
+
+/// How a Byzantine ledger node deviates from the protocol.
+#[cfg(feature = "byzantine")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Misbehavior {
+    /// As leader, first sends some nodes a second block and a vote for it.
+    Equivocate,
+    /// Proposes blocks without entries.
+    Censor,
+    /// Claims the maximum elapsed time in each of its blocks.
+    InflateTime,
+    /// Sends no signature shares.
+    WithholdShares,
+    /// Sends signature shares that are valid points but wrong.
+    CorruptShares,
+    /// In a resharing, sends invalid shares to the two nodes that follow its own index.
+    CorruptDealings,
 }

@@ -5,8 +5,8 @@ use commonware_p2p::{Address, AddressableManager as _};
 use commonware_utils::ordered::Map;
 use parking_lot::Mutex;
 
-use crate::committee::decode_peer_key;
-use crate::network::{HostAliases, PeerKey};
+use crate::hosts::HostAliases;
+use crate::peer::{PeerKey, decode_peer_key};
 use crate::{MAX_NODE_COUNT, Peer};
 
 /// Two disjoint epochs and this node.

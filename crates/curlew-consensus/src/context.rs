@@ -7,7 +7,6 @@
 //! and a dead leader would then stall a busy ledger for that long. The pacer therefore pauses
 //! its clock while no block is due, and slows it down when honest leaders time out.
 
-use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -15,18 +14,10 @@ use commonware_runtime::signal::Signal;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
-    StreamOf, Supervisor,
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
 };
-use commonware_utils::sys_rng;
-use rand_core::{Rng, TryCryptoRng, TryRng};
+use rand_core::{TryCryptoRng, TryRng};
 use tokio::sync::watch;
-
-use crate::network::{DialBackoff, HostAliases, WithTimeout};
-use crate::ordering::JournalStorage;
-
-/// It covers one retransmission. A new attempt is faster than the following ones.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -74,18 +65,6 @@ pub struct MonotonicContext<S> {
     pub clock: PacedClock,
     /// The storage of Simplex, or the delay of the network.
     pub extension: S,
-}
-
-/// The context of Simplex, whose clock the pacer controls.
-pub type SimplexContext = MonotonicContext<JournalStorage>;
-
-/// The context of the network, whose clock never pauses.
-pub type NetworkContext = MonotonicContext<Dialer>;
-
-#[derive(Clone)]
-pub struct Dialer {
-    pub backoff: DialBackoff,
-    pub aliases: HostAliases,
 }
 
 /// The bounds that the runtime's traits put on [`MonotonicContext::extension`].
@@ -214,34 +193,6 @@ impl<S: Shared + Storage> Storage for MonotonicContext<S> {
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         self.extension.scan(partition).await
-    }
-}
-
-impl Network for NetworkContext {
-    type Listener = WithTimeout<<Context as Network>::Listener>;
-
-    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await.map(WithTimeout)
-    }
-
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let (Dialer { backoff, .. }, start) = (&self.extension, Instant::now());
-        if !backoff.is_due(socket, start) {
-            return Err(Error::ConnectionFailed);
-        }
-        let dial = tokio::time::timeout(CONNECT_TIMEOUT, self.inner.dial(socket));
-        let (sink, stream) = dial.await.or(Err(Error::Timeout))??;
-        backoff.record_connection(socket, Instant::now(), start.elapsed(), sys_rng().next_u32());
-        Ok((WithTimeout(sink), WithTimeout(stream)))
-    }
-}
-
-impl Resolver for NetworkContext {
-    async fn resolve(&self, alias: &str) -> Result<Vec<IpAddr>, Error> {
-        let host = self.extension.aliases.get_host(alias).ok_or(Error::ConnectionFailed)?;
-        // The library rejects the peer's own handshake meanwhile. A slower lookup serves a later dial.
-        let lookup = tokio::time::timeout(2 * curlew_dns::REFRESH_TIMEOUT, host.resolve());
-        lookup.await.or(Err(Error::Timeout))?.or(Err(Error::ConnectionFailed))
     }
 }
 

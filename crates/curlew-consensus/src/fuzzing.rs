@@ -5,15 +5,15 @@ use std::path::Path;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_ordering::Forward;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::block::Block;
 use crate::codec;
-use crate::execution::{Approval, Contribution, ResharingMessage, SignatureShare, Snapshot};
-use crate::ordering::Forward;
+use crate::execution::{Contribution, ResharingMessage, Snapshot};
+use crate::messages::{Approval, Envelope, Request, Response, SignatureShare};
 use crate::storage::{Archive, Commit, Location, Record};
-use crate::sync::{Envelope, Request, Response};
 
 /// For each type of message and record, a function that decodes it and encodes it again.
 pub const TRANSCODERS: [Transcoder; 10] = [

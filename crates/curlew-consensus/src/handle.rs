@@ -6,12 +6,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use commonware_runtime::Metrics as _;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
-use curlew_crypto::Digest;
 use tokio::sync::watch;
 
-use crate::node::Node;
+use crate::messages::{Request, Response};
+use crate::node::{Dispute, Node};
 use crate::storage::{Certification, Commit, run_blocking};
-use crate::sync::{Request, Response};
 use crate::{EntrySource, OrderedBlock, SubmitError};
 
 /// A block's result with the ledger's signature over its digest.
@@ -30,21 +29,6 @@ impl CertifiedResult {
         let Certification { result, signature, .. } = commit.certification?;
         Some(Self { height, result, signature })
     }
-}
-
-/// A block for which this node has no signature, and other nodes announce another result.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Dispute {
-    /// The block's height.
-    pub height: u64,
-    /// The digest of this node's result.
-    pub digest: Digest,
-    /// Whether this node has sent its share.
-    pub is_signed: bool,
-    /// Whether 2f + 1 nodes announce one other result.
-    pub is_outvoted: bool,
-    /// The ids of the peers with other results.
-    pub dissenter_ids: Vec<u16>,
 }
 
 /// The condition of one node.

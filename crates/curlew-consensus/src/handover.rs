@@ -4,8 +4,6 @@
 //! however many epochs it has missed.
 
 use std::io;
-use std::sync::Arc;
-use std::time::Instant;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
@@ -14,8 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, deserialize_bounded};
-use crate::committee::{ValidatorSet, validate_peers};
-use crate::node::Node;
+use crate::peer::validate_peers;
 use crate::{Config, MAX_NODE_COUNT, Peer};
 
 /// A handover is signed like the result of this height, which no block has.
@@ -59,40 +56,13 @@ impl Handover {
 }
 
 /// The latest handover on disk.
-pub struct HandoverStore(Mutex<Register>);
+pub struct HandoverStore(pub Mutex<Register>);
 
 impl HandoverStore {
     pub fn open(config: &Config) -> io::Result<(Self, Option<Handover>)> {
         let (register, saved) =
             Register::open(&LabeledDisk, &config.data_directory.join("handover"))?;
         Ok((Self(Mutex::new(register)), saved.and_then(|bytes| codec::decode(&bytes))))
-    }
-}
-
-impl Node {
-    /// Moves ordering to the epoch of a verified handover, unless it is there already. Blocking.
-    pub fn adopt_handover(&self, handover: Handover) -> io::Result<()> {
-        let mut register = self.handovers.0.lock();
-        if handover.start.epoch <= self.get_committee().epoch {
-            return Ok(());
-        }
-        // The journal drops the votes of earlier epochs, so a restart must not return to one.
-        // Two writes fill both files of the register, of which one may later be corrupted.
-        let encoding = codec::encode(&handover);
-        register.write(&encoding)?;
-        register.write(&encoding)?;
-        let committee = Arc::new(ValidatorSet::new(&self.config, Some(handover)));
-        tracing::info!(
-            epoch = committee.epoch,
-            node_count = committee.node_count(),
-            is_member = committee.own_index.is_some(),
-            "entering an epoch"
-        );
-        self.scheduler.update(|state| state.enter_epoch(committee.clone(), Instant::now()));
-        self.chain.enter_epoch(&committee);
-        self.connections.update(|sets| sets.ordering = committee.peers.clone());
-        self.committee.send_replace(committee);
-        Ok(())
     }
 }
 

@@ -2,9 +2,9 @@
 
 mod budget;
 mod channel;
+mod context;
 mod delay;
 mod dialing;
-mod hosts;
 mod inactivity;
 mod ingress;
 #[cfg(test)]
@@ -26,29 +26,26 @@ use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::{NZU32, NZUsize};
 use curlew_crypto::Digest;
+use curlew_ordering::Forward;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
-pub use self::dialing::DialBackoff;
-pub use self::hosts::HostAliases;
-pub use self::inactivity::WithTimeout;
+use self::context::{Dialer, NetworkContext};
+use self::dialing::DialBackoff;
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
-use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
-use crate::context::{Dialer, NetworkContext, PacedClock};
-use crate::execution::{Approval, SignatureShare};
-use crate::ordering::{Forward, Proposal};
-use crate::sync::{Envelope, Request, Response};
+use crate::context::PacedClock;
+use crate::hosts::HostAliases;
+use crate::messages::{Approval, Envelope, Proposal, Request, Response, SignatureShare};
+use crate::peer::{PeerKey, derive_private_key};
 use crate::{Config, ConsensusError, MAX_NODE_COUNT, codec};
 
 /// Admits any two clocks, such as one that was reset to 1970.
 const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1000 * 365 * 24);
 
-/// A consensus key, which identifies the other end of a connection.
-pub type PeerKey = ed25519::PublicKey;
 pub type EpochSender = SubSender<RawSender>;
 type EpochChannel = (EpochSender, CopyingReceiver<SubReceiver<PeerKey>>);
 type RawSender = lookup::Sender<PeerKey, NetworkContext>;

@@ -1,27 +1,44 @@
 //! The state that a node's tasks share.
 
+mod client;
+mod completeness;
+mod progress;
+mod reports;
+pub mod scheduler;
+
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use commonware_runtime::Supervisor;
 use commonware_runtime::telemetry::metrics::{Counter, Gauge, MetricsExt};
 use commonware_runtime::tokio::Context;
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_crypto::Digest;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
+use self::client::Client;
+pub use self::client::receive_responses;
+use self::completeness::Completeness;
+use self::progress::Progress;
+pub use self::reports::PROBE_INTERVAL;
+use self::reports::Reports;
+use self::scheduler::Scheduler;
 use crate::block::{Block, HashedBlock};
 use crate::chain::{Candidate, Chain};
 use crate::committee::ValidatorSet;
 use crate::connections::Connections;
-use crate::execution::{Approval, BeaconSetup};
-use crate::handover::HandoverStore;
-use crate::network::{PeerKey, Senders};
-use crate::ordering::{Progress, Scheduler};
+use crate::handover::{Handover, HandoverStore};
+use crate::messages::Approval;
+use crate::network::Senders;
+use crate::peer::PeerKey;
 use crate::storage::{Archive, Commit, SnapshotStore, StoredSnapshot};
-use crate::{Config, ConsensusError, Dispute, sync};
+use crate::{Config, ConsensusError, codec};
 
 const CACHED_COMMIT_COUNT: usize = 64;
 
@@ -77,7 +94,7 @@ pub struct Node {
     pub context: Context,
     pub metrics: Metrics,
     pub senders: Senders,
-    pub client: sync::Client,
+    pub client: Client,
     pub archive: Archive,
     pub snapshots: SnapshotStore,
     /// Locked during a download of a snapshot.
@@ -85,7 +102,7 @@ pub struct Node {
     pub chain: Chain,
     pub scheduler: Scheduler,
     pub progress: Progress,
-    pub reports: Mutex<sync::Reports>,
+    pub reports: Mutex<Reports>,
     /// The latest unverified approval from each node that is about to take over.
     pub approvals: Mutex<HashMap<PeerKey, Approval>>,
     /// What this node's next block contributes to key generation or resharing.
@@ -99,7 +116,7 @@ pub struct Node {
     pub stored_height: AtomicU64,
     /// The latest proposal that this node voted for.
     pub proposal: watch::Sender<Option<Arc<HashedBlock>>>,
-    pub completeness: sync::Completeness,
+    pub completeness: Completeness,
     /// [`StateMachine::get_floor_height`](crate::StateMachine::get_floor_height).
     floor_height: AtomicU64,
     recent_commits: Mutex<VecDeque<Commit>>,
@@ -135,7 +152,7 @@ impl Node {
             },
         )?;
         let node = Self {
-            client: sync::Client::new(),
+            client: Client::new(),
             committee: watch::Sender::new(committee.clone()),
             handovers,
             connections,
@@ -155,7 +172,7 @@ impl Node {
             dispute: Mutex::default(),
             height: watch::Sender::new(0),
             stored_height,
-            completeness: sync::Completeness::new(),
+            completeness: Completeness::new(),
             proposal: watch::Sender::new(None),
             floor_height: AtomicU64::default(),
             recent_commits: Mutex::default(),
@@ -288,4 +305,54 @@ impl Node {
         }
         Ok(record)
     }
+}
+
+impl Node {
+    /// Moves ordering to the epoch of a verified handover, unless it is there already. Blocking.
+    pub fn adopt_handover(&self, handover: Handover) -> io::Result<()> {
+        let mut register = self.handovers.0.lock();
+        if handover.start.epoch <= self.get_committee().epoch {
+            return Ok(());
+        }
+        // The journal drops the votes of earlier epochs, so a restart must not return to one.
+        // Two writes fill both files of the register, of which one may later be corrupted.
+        let encoding = codec::encode(&handover);
+        register.write(&encoding)?;
+        register.write(&encoding)?;
+        let committee = Arc::new(ValidatorSet::new(&self.config, Some(handover)));
+        tracing::info!(
+            epoch = committee.epoch,
+            node_count = committee.node_count(),
+            is_member = committee.own_index.is_some(),
+            "entering an epoch"
+        );
+        self.scheduler.update(|state| state.enter_epoch(committee.clone(), Instant::now()));
+        self.chain.enter_epoch(&committee);
+        self.connections.update(|sets| sets.ordering = committee.peers.clone());
+        self.committee.send_replace(committee);
+        Ok(())
+    }
+}
+
+/// The outcome of key generation that no epoch changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeaconSetup {
+    /// The chain height of the last key generation block, which is application height 0.
+    pub height_offset: u64,
+    pub certificate: BeaconKeyCertificate,
+}
+
+/// A block for which this node has no signature, and other nodes announce another result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dispute {
+    /// The block's height.
+    pub height: u64,
+    /// The digest of this node's result.
+    pub digest: Digest,
+    /// Whether this node has sent its share.
+    pub is_signed: bool,
+    /// Whether 2f + 1 nodes announce one other result.
+    pub is_outvoted: bool,
+    /// The ids of the peers with other results.
+    pub dissenter_ids: Vec<u16>,
 }

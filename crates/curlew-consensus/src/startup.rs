@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use crate::execution::{receive_approvals, run_executor};
 use crate::network::start_network;
-use crate::node::Node;
+use crate::node::{Node, receive_responses};
 use crate::ordering::{self, JournalStorage, VoteJournal};
 use crate::storage::lock_data_directory;
 use crate::{Config, ConsensusError, Handle, StateMachine, sync};
@@ -83,7 +83,7 @@ async fn start_node(
         sync::serve_requests(node, receivers.requests)
     });
     spawn_task(context.child("client"), &node, |_, node| {
-        sync::receive_responses(node, receivers.responses)
+        receive_responses(node, receivers.responses)
     });
     spawn_task(context.child("approvals"), &node, |_, node| {
         receive_approvals(node, receivers.approvals)

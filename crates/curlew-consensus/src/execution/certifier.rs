@@ -13,16 +13,15 @@ use curlew_beacon::{
 };
 use curlew_crypto::Digest;
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::BeaconSetup;
 use super::agreement::Announcements;
 use super::membership::Membership;
 use crate::handover::{EpochStart, HANDOVER_HEIGHT, Handover};
-use crate::network::{PeerKey, Receiver};
-use crate::node::Node;
-use crate::sync::{Request, Response};
+use crate::messages::{Request, Response, SignatureShare, Statement, Subject};
+use crate::network::Receiver;
+use crate::node::{BeaconSetup, Node};
+use crate::peer::PeerKey;
 use crate::{ConsensusError, Dispute, SigningRule};
 
 /// Shares for heights further ahead are dropped.
@@ -35,29 +34,6 @@ const SHARE_WAIT: Duration = Duration::from_millis(3);
 /// [`UNAWAITED_HEIGHT_COUNT`].
 const MAX_FAILED_WAIT_COUNT: u32 = 3;
 const UNAWAITED_HEIGHT_COUNT: u64 = 16;
-
-/// What a share signs, in the order of signing.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Subject {
-    /// The application height.
-    height: u64,
-    /// The handover that follows the block, rather than its result.
-    is_handover: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SignatureShare {
-    epoch: u64,
-    subject: Subject,
-    statement: Statement,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Statement {
-    Share(DividedShare),
-    /// What the sender would sign. It precedes the share under [`SigningRule::AfterQuorum`].
-    Announcement(Digest),
-}
 
 /// The signing of one epoch.
 pub struct Certifier {

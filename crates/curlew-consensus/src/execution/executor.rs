@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::certifier::{Certifier, SignatureShare};
-use super::key_generation::{BeaconSetup, KeyGeneration};
+use super::certifier::Certifier;
+use super::key_generation::KeyGeneration;
 use super::membership::{Membership, MembershipState};
 use super::snapshots::{Position, Snapshot, Writer};
 use crate::block::HashedBlock;
 use crate::chain::{Candidate, Tip};
 use crate::handover::EpochStart;
+use crate::messages::SignatureShare;
 use crate::network::Receiver;
-use crate::node::Node;
+use crate::node::{BeaconSetup, Node};
 use crate::storage::{Certification, Commit, StoredSnapshot};
 use crate::sync::{download_snapshot, obtain_block};
 use crate::{ConsensusError, MAX_RESULT_BYTES, SigningRule, StateMachine, codec};

@@ -13,16 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::threshold::{Dealing, Sharing, ThresholdKey};
 use super::transcript::Transcript;
-use crate::committee::find_own_index;
+use crate::node::BeaconSetup;
+use crate::peer::find_own_index;
 use crate::{Config, Peer, codec};
-
-/// The outcome of key generation that no epoch changes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BeaconSetup {
-    /// The chain height of the last key generation block, which is application height 0.
-    pub height_offset: u64,
-    pub certificate: BeaconKeyCertificate,
-}
 
 /// The content of a block's key message.
 #[derive(Default, Serialize, Deserialize)]

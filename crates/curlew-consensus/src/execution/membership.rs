@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::resharing::{Approval, Resharing};
+use super::resharing::Resharing;
 use super::threshold::{Sharing, ThresholdKey};
 use super::transcript::Transcript;
 use crate::block::Block;
-use crate::committee::list_peer_keys;
-use crate::network::{PeerKey, Receiver};
+use crate::messages::Approval;
+use crate::network::Receiver;
 use crate::node::Node;
+use crate::peer::{PeerKey, list_peer_keys};
 use crate::{Config, ConsensusError, Peer, validate_peers};
 
 /// The part of [`Membership`] that is identical on every node.

@@ -10,11 +10,8 @@ mod snapshots;
 mod threshold;
 mod transcript;
 
-pub use certifier::SignatureShare;
 pub use executor::run_executor;
-pub use key_generation::BeaconSetup;
 pub use membership::receive_approvals;
-pub use resharing::Approval;
 pub use snapshots::Snapshot;
 #[cfg(feature = "fuzzing")]
 pub use {key_generation::Contribution, resharing::ResharingMessage};

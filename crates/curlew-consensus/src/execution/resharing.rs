@@ -7,23 +7,15 @@
 //! the old constant term. One of the dealers is honest, so it is otherwise independent of the old.
 
 use bytes::Bytes;
-use curlew_crypto::{Digest, Signature};
+use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::threshold::{Dealing, Sharing, ThresholdKey};
 use super::transcript::Transcript;
 use crate::codec::{self, deserialize_bounded};
-use crate::committee::find_own_index;
+use crate::messages::Approval;
+use crate::peer::find_own_index;
 use crate::{Config, MAX_NODE_COUNT};
-
-/// A receiver's statement that some dealers have sent it valid shares.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Approval {
-    receiver: usize,
-    /// Bit `i` stands for the one dealing of dealer `i` in the chain.
-    dealers: u32,
-    signature: Signature,
-}
 
 /// The content of a block's key message.
 #[derive(Serialize, Deserialize)]

@@ -8,10 +8,9 @@ use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use super::BeaconSetup;
 use super::membership::MembershipState;
 use crate::block::Block;
-use crate::node::Node;
+use crate::node::{BeaconSetup, Node};
 use crate::storage::StoredSnapshot;
 
 /// Entry bytes after which a snapshot is taken early, which bounds the work of a restart.

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::codec::deserialize_bounded;
-use crate::committee::{derive_consensus_seed, find_own_index};
+use crate::peer::{derive_consensus_seed, find_own_index};
 use crate::{Config, MAX_NODE_COUNT, Peer};
 
 /// One dealer's contribution. It is public, and all that a node needs to recover its share.

@@ -12,8 +12,8 @@ use commonware_runtime::telemetry::metrics::Counter;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::PeerKey;
 use super::channel::Channel;
+use crate::peer::PeerKey;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use crate::block::MAX_SENT_BYTES;
-use crate::sync::FULL_RESPONSE_BYTES;
+use crate::messages::FULL_RESPONSE_BYTES;
 use crate::{MAX_BLOCK_BYTES, MAX_RESULT_BYTES};
 
 /// Holds any message without entries or results; the largest is a certificate of 32 signatures.

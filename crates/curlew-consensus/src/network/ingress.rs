@@ -9,10 +9,10 @@ use commonware_stream::{Receiver, Upgrader};
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
-use super::PeerKey;
 use super::budget::Budgets;
 use super::channel::Channel;
 use super::delay::DelayedReceiver;
+use crate::peer::PeerKey;
 
 /// The frames of `commonware_p2p::authenticated::lookup`. The channel's number follows the prefix
 /// of a data frame. With any other encoding no message would pass, so none escapes its budget.

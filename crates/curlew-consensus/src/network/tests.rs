@@ -12,8 +12,8 @@ use tokio::task::unconstrained;
 
 use super::*;
 use crate::block::{Block, MAX_SENT_BYTES};
-use crate::committee::list_peer_keys;
 use crate::config::create_test_configs;
+use crate::peer::list_peer_keys;
 use crate::{MAX_BLOCK_ENTRIES, MAX_NODE_COUNT};
 
 /// Keeps a sender within the rate limit.

@@ -14,12 +14,13 @@ use curlew_ordering::ELAPSED_TOLERANCE;
 use tokio::sync::oneshot;
 
 use super::certificates::CertificateSender;
-use super::scheduler::State;
-use super::{Activity, Proposal, progress};
+use super::{Activity, progress};
 use crate::block::{Block, HashedBlock, Header};
 use crate::chain::Candidate;
 use crate::committee::ValidatorSet;
+use crate::messages::Proposal;
 use crate::node::Node;
+use crate::node::scheduler::State;
 use crate::storage::run_blocking;
 use crate::sync::obtain_block;
 

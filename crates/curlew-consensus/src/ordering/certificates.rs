@@ -19,10 +19,12 @@ use commonware_runtime::IoBufs;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Activity, Certificate};
+use super::Activity;
 use crate::committee::ValidatorSet;
-use crate::network::{EpochSender, PeerKey};
+use crate::messages::Certificate;
+use crate::network::EpochSender;
 use crate::node::Node;
+use crate::peer::PeerKey;
 
 /// How long a certificate is held, beyond a round trip. A peer syncs up to twice before it votes to finalize.
 const HOLD_DURATION: Duration = Duration::from_millis(50);

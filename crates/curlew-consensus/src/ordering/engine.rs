@@ -1,12 +1,11 @@
 //! Configures and runs Simplex, and reads its journal.
 
-use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use commonware_consensus::Epochable;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
-use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
@@ -16,66 +15,14 @@ use curlew_ordering::ViewTimeouts;
 
 use super::automaton::Adapter;
 use super::certificates::CertificateSender;
-use super::journal::{Artifact, JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
-use super::{Activity, Vote, guard, progress};
+use super::guard;
+use super::journal::{JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
+use super::vote_journal::{VoteJournal, get_partition};
 use crate::ConsensusError;
 use crate::committee::ValidatorSet;
-use crate::context::SimplexContext;
+use crate::context::MonotonicContext;
 use crate::network::{EpochChannels, SimplexChannels};
 use crate::node::Node;
-
-/// The names sort in the order of their epochs.
-fn get_partition(epoch: u64) -> String {
-    format!("epoch-{epoch:020}")
-}
-
-/// What Simplex's journal held for an epoch when this process entered it.
-pub struct VoteJournal {
-    committee: Arc<ValidatorSet>,
-    storage: JournalStorage,
-    /// This node's votes.
-    pub(super) votes: Vec<Vote>,
-    pub(super) finalized_view: u64,
-    pub(super) highest_view: u64,
-}
-
-impl VoteJournal {
-    /// Reads the journal of the current epoch and applies its progress to `node`. A corrupt journal
-    /// reads as an older or empty one, which the guard handles.
-    pub async fn recover(node: &Node, storage: JournalStorage) -> io::Result<Self> {
-        let committee = node.get_committee();
-        let partition = get_partition(committee.epoch);
-        let artifacts = storage.recover_votes(&partition, &committee.scheme).await;
-        let mut journal = Self {
-            committee: committee.clone(),
-            storage,
-            votes: Vec::new(),
-            finalized_view: 0,
-            highest_view: 0,
-        };
-        for artifact in artifacts.map_err(io::Error::other)? {
-            journal.highest_view = journal.highest_view.max(artifact.view().get());
-            match artifact {
-                Artifact::Notarize(vote) => journal.votes.push(Vote::Notarize(vote)),
-                Artifact::Nullify(vote) => journal.votes.push(Vote::Nullify(vote)),
-                Artifact::Finalize(vote) => journal.votes.push(Vote::Finalize(vote)),
-                Artifact::Finalization(finalization) => {
-                    journal.finalized_view = journal.finalized_view.max(finalization.view().get());
-                    progress::handle_activity(
-                        node,
-                        &committee,
-                        Activity::Finalization(finalization),
-                    );
-                }
-                _ => {}
-            }
-        }
-        node.scheduler.update_in_epoch(committee.epoch, |state| {
-            state.pacer.enter_view(journal.highest_view, Instant::now())
-        });
-        Ok(journal)
-    }
-}
 
 /// Runs one instance of Simplex for each epoch, from that of `journal` on.
 pub async fn run_engine(
@@ -175,3 +122,6 @@ async fn run_epoch(
     }
     Err(ConsensusError::TaskStopped("consensus"))
 }
+
+/// The context of Simplex, whose clock the pacer controls.
+pub type SimplexContext = MonotonicContext<JournalStorage>;

@@ -19,14 +19,14 @@ use commonware_parallel::Sequential;
 use commonware_utils::sys_rng;
 use futures::StreamExt;
 
-use super::engine::VoteJournal;
-use super::{Activity, Certificate, Vote, progress};
+use super::vote_journal::VoteJournal;
+use super::{Activity, progress};
 use crate::ConsensusError;
 use crate::chain::Tip;
 use crate::committee::ValidatorSet;
-use crate::network::PeerKey;
+use crate::messages::{Certificate, Request, Response, Vote};
 use crate::node::Node;
-use crate::sync::{Request, Response};
+use crate::peer::PeerKey;
 
 /// How long a node whose journal is behind waits for a finalization before it relies on the journal.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);

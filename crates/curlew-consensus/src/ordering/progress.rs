@@ -1,81 +1,23 @@
 //! What this node has seen of consensus, for its own use and for peers that restart.
 
-use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::Encode;
 use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::{Epochable, Viewable};
 use curlew_crypto::Digest;
-use curlew_disk::{LabeledDisk, Register};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::scheduler::State;
-use super::{Activity, Certificate, Finalization, Scheduler, Vote};
+use super::Activity;
 use crate::chain::Tip;
 use crate::committee::ValidatorSet;
-use crate::network::PeerKey;
+use crate::messages::Vote;
 use crate::node::Node;
+use crate::node::scheduler::State;
 use crate::storage::run_blocking;
-use crate::{Config, ConsensusError, codec};
+use crate::{ConsensusError, codec};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A node's answer to a peer that has started.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PeerStatus {
-    pub epoch: u64,
-    /// The sender has voted in no later view of `epoch`, and in no later epoch.
-    pub view: u64,
-    /// The sender's latest finalization, as an encoded certificate.
-    pub finalization: Option<Bytes>,
-    /// The latest encoded vote that the sender has received from the requester.
-    pub requester_vote: Option<Bytes>,
-}
-
-pub struct Progress {
-    finalization: Mutex<Option<Finalization>>,
-    /// By node index in the vote's epoch. Signatures are unverified; a signer checks its own.
-    peer_votes: Mutex<BTreeMap<usize, Vote>>,
-    register: Mutex<Register>,
-}
-
-impl Progress {
-    /// Loads the saved votes. If they are lost, other peers still hold the same evidence.
-    pub fn open(config: &Config) -> io::Result<Self> {
-        let (register, saved) =
-            Register::open(&LabeledDisk, &config.data_directory.join("peer-votes"))?;
-        let saved: Option<Vec<(usize, Bytes)>> = saved.and_then(|bytes| codec::decode(&bytes));
-        let votes =
-            saved.into_iter().flatten().filter_map(|(i, vote)| Some((i, Vote::decode(vote).ok()?)));
-        Ok(Self {
-            finalization: Mutex::new(None),
-            peer_votes: Mutex::new(votes.collect()),
-            register: Mutex::new(register),
-        })
-    }
-
-    pub(super) fn get_finalization(&self) -> Option<Finalization> {
-        self.finalization.lock().clone()
-    }
-
-    pub fn get_status(&self, scheduler: &Scheduler, requester: &PeerKey) -> PeerStatus {
-        let state = scheduler.lock();
-        let (committee, view) = (state.committee.clone(), state.pacer.get_view());
-        drop(state);
-        let get_vote = |index| self.peer_votes.lock().get(&index).map(Encode::encode);
-        PeerStatus {
-            epoch: committee.epoch,
-            view,
-            finalization: self.get_finalization().map(|f| Certificate::Finalization(f).encode()),
-            requester_vote: committee.find_index(requester).and_then(get_vote),
-        }
-    }
-}
 
 /// Applies a vote from its signer, or a verified certificate, of `committee`'s epoch.
 pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: Activity) {

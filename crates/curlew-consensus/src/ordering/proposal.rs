@@ -8,16 +8,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use curlew_crypto::Digest;
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
 
-use crate::block::{Block, HashedBlock, hash_entry};
+use crate::ConsensusError;
+use crate::block::{HashedBlock, hash_entry};
 use crate::chain::Candidate;
-use crate::codec::deserialize_bounded;
-use crate::network::{PeerKey, Receiver};
+use crate::messages::{EntrySelection, Proposal, Request, Response};
+use crate::network::Receiver;
 use crate::node::Node;
-use crate::sync::{Request, Response};
-use crate::{ConsensusError, MAX_BLOCK_ENTRIES};
+use crate::peer::PeerKey;
 
 /// How often the mempool is searched for an entry that is still on its way.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -26,84 +25,6 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch that delays a vote by less is not reported.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(10);
 
-/// Some entries of a proposed block.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EntrySelection {
-    digest: Digest,
-    /// One bit for each entry.
-    bitmap: Vec<u8>,
-}
-
-impl EntrySelection {
-    fn new(digest: Digest, indices: impl IntoIterator<Item = usize>) -> Self {
-        let mut bitmap = Vec::new();
-        for index in indices {
-            bitmap.resize(bitmap.len().max(index / 8 + 1), 0);
-            bitmap[index / 8] |= 1 << (index % 8);
-        }
-        Self { digest, bitmap }
-    }
-
-    fn list_indices(&self) -> impl Iterator<Item = usize> {
-        (0..8 * self.bitmap.len()).filter(|index| self.bitmap[index / 8] >> (index % 8) & 1 == 1)
-    }
-
-    /// Returns the entries, or none if their block is no longer in memory.
-    pub fn find_entries(&self, node: &Node) -> Vec<Bytes> {
-        let body = node.chain.get(&self.digest).and_then(|candidate| candidate.get_cached_body());
-        let find_entry = |index| body.as_ref()?.block.entries.get(index).cloned();
-        self.list_indices().map_while(find_entry).collect()
-    }
-
-    /// Records that `voter` had to fetch the entries from this node.
-    pub fn record_delay(&self, node: &Node, voter: &PeerKey) {
-        let (committee, absent_count) = (node.get_committee(), node.count_absent_peers());
-        let spare_count = committee.fault_tolerance().saturating_sub(absent_count);
-        if let Some(voter) = committee.find_index(voter) {
-            let references = &mut node.scheduler.lock().references;
-            references.record_delay(voter, self.digest, self.list_indices(), spare_count);
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proposal {
-    /// The referenced entries are empty.
-    block: Block,
-    /// The index and the digest of each referenced entry.
-    #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_ENTRIES, _, _>")]
-    references: Vec<(usize, Digest)>,
-}
-
-impl From<Block> for Proposal {
-    fn from(block: Block) -> Self {
-        Self { block, references: Vec::new() }
-    }
-}
-
-impl Proposal {
-    /// Replaces the entries of `hashed` whose indices satisfy `is_referenced` with references.
-    pub fn new(hashed: &HashedBlock, is_referenced: impl Fn(usize) -> bool) -> Self {
-        let digests = hashed.entry_digests.iter().copied().enumerate();
-        let references: Vec<_> = digests.filter(|&(index, _)| is_referenced(index)).collect();
-        let mut block = hashed.block.clone();
-        references.iter().for_each(|&(index, _)| block.entries[index] = Bytes::new());
-        Self { block, references }
-    }
-
-    /// Returns the block with its true digests, unless the references are out of range or of order.
-    fn into_partial_block(self) -> Option<PartialBlock> {
-        let Self { block, references: missing } = self;
-        let is_ascending = missing.is_sorted_by(|left, right| left.0 < right.0);
-        let mut digests: Vec<_> = block.entries.iter().map(|entry| hash_entry(entry)).collect();
-        for &(index, digest) in &missing {
-            *digests.get_mut(index)? = digest;
-        }
-        let hashed = HashedBlock::with_entry_digests(block, digests);
-        is_ascending.then_some(PartialBlock { hashed, missing })
-    }
-}
-
 struct PartialBlock {
     hashed: HashedBlock,
     /// The index and the digest of each entry that `hashed` lacks, in ascending order.
@@ -111,6 +32,18 @@ struct PartialBlock {
 }
 
 impl PartialBlock {
+    /// Returns the block with its true digests, unless the references are out of range or of order.
+    fn from_proposal(proposal: Proposal) -> Option<Self> {
+        let Proposal { block, references: missing } = proposal;
+        let is_ascending = missing.is_sorted_by(|left, right| left.0 < right.0);
+        let mut digests: Vec<_> = block.entries.iter().map(|entry| hash_entry(entry)).collect();
+        for &(index, digest) in &missing {
+            *digests.get_mut(index)? = digest;
+        }
+        let hashed = HashedBlock::with_entry_digests(block, digests);
+        is_ascending.then_some(Self { hashed, missing })
+    }
+
     /// Adds the missing entries that `find_entry` has, and returns whether the block is whole.
     fn add_entries(&mut self, find_entry: impl Fn(&Digest) -> Option<Bytes>) -> bool {
         let entries = &mut self.hashed.block.entries;
@@ -136,7 +69,7 @@ pub async fn receive_proposals(
     let mut completions = HashMap::<PeerKey, AbortHandle>::new();
     loop {
         let (peer, proposal) = receiver.receive().await?;
-        let Some(mut partial) = proposal.into_partial_block() else { continue };
+        let Some(mut partial) = PartialBlock::from_proposal(proposal) else { continue };
         if partial.search_mempool(&node) {
             insert_block(&node, peer, partial.hashed);
         } else {
@@ -182,6 +115,7 @@ fn insert_block(node: &Node, peer: PeerKey, hashed: HashedBlock) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::block::Block;
     use crate::codec;
 
     #[test]
@@ -191,7 +125,7 @@ mod tests {
         let hashed = HashedBlock::new(block);
         let mut proposal = Proposal::new(&hashed, |index| index != 1);
         assert!(codec::encode(&proposal).len() < 10_200);
-        let mut partial = proposal.clone().into_partial_block().unwrap();
+        let mut partial = PartialBlock::from_proposal(proposal.clone()).unwrap();
         assert_eq!(partial.hashed.digest, hashed.digest);
         for (known, expected_missing) in [(&entries[1..], &[0][..]), (&entries[..1], &[])] {
             let find = |digest: &Digest| known.iter().find(|it| hash_entry(it) == *digest).cloned();
@@ -201,7 +135,7 @@ mod tests {
         assert_eq!(partial.hashed.block, hashed.block);
         for index in [0, 3] {
             proposal.references[1].0 = index;
-            assert!(proposal.clone().into_partial_block().is_none());
+            assert!(PartialBlock::from_proposal(proposal.clone()).is_none());
         }
     }
 }

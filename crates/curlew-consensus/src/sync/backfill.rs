@@ -10,9 +10,10 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::sync::mpsc;
 
-use super::{MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
+use super::MAX_HISTORY_REQUESTS;
 use crate::ConsensusError;
 use crate::block::{Block, HashedBlock};
+use crate::messages::{MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
 use crate::node::Node;
 use crate::storage::{Commit, Record, run_blocking};
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use curlew_crypto::Digest;
 
-use super::{Request, Response};
 use crate::block::HashedBlock;
 use crate::chain::Candidate;
+use crate::messages::{Request, Response};
 use crate::node::Node;
 use crate::storage::run_blocking;
 

@@ -4,17 +4,20 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use curlew_crypto::Digest;
 use tokio::sync::Semaphore;
 
-use super::{
-    Envelope, FULL_RESPONSE_BYTES, MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response,
-    TARGET_RESPONSE_BYTES,
-};
+use super::MAX_HISTORY_REQUESTS;
 use crate::ConsensusError;
 use crate::block::HashedBlock;
-use crate::network::{PeerKey, Receiver};
+use crate::messages::{
+    EntrySelection, Envelope, FULL_RESPONSE_BYTES, MAX_RESPONSE_ITEMS, Request, Response,
+    TARGET_RESPONSE_BYTES,
+};
+use crate::network::Receiver;
 use crate::node::Node;
+use crate::peer::PeerKey;
 use crate::storage::Record;
 
 /// Further requests from the same peer are dropped.
@@ -53,9 +56,9 @@ pub async fn serve_requests(
 fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<Response> {
     Ok(match request {
         Request::Status => Response::Status(node.progress.get_status(&node.scheduler, peer)),
-        Request::Entries(selection) => Response::Entries(selection.find_entries(node)),
+        Request::Entries(selection) => Response::Entries(find_entries(&selection, node)),
         Request::RecordDelay(selection) => {
-            selection.record_delay(node, peer);
+            record_delay(&selection, node, peer);
             Response::Recorded
         }
         Request::Progress { epoch } => {
@@ -137,4 +140,21 @@ fn find_block(node: &Node, digest: Digest, height: Option<u64>) -> io::Result<Op
         (None, None) => None,
     };
     Ok(block.map(|block| Record { block, commit: None }))
+}
+
+/// Returns the entries, or none if their block is no longer in memory.
+fn find_entries(selection: &EntrySelection, node: &Node) -> Vec<Bytes> {
+    let body = node.chain.get(&selection.digest).and_then(|candidate| candidate.get_cached_body());
+    let find_entry = |index| body.as_ref()?.block.entries.get(index).cloned();
+    selection.list_indices().map_while(find_entry).collect()
+}
+
+/// Records that `voter` had to fetch the entries from this node.
+fn record_delay(selection: &EntrySelection, node: &Node, voter: &PeerKey) {
+    let (committee, absent_count) = (node.get_committee(), node.count_absent_peers());
+    let spare_count = committee.fault_tolerance().saturating_sub(absent_count);
+    if let Some(voter) = committee.find_index(voter) {
+        let references = &mut node.scheduler.lock().references;
+        references.record_delay(voter, selection.digest, selection.list_indices(), spare_count);
+    }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 
-use super::{Request, Response, TARGET_RESPONSE_BYTES};
 use crate::committee::ValidatorSet;
-use crate::network::PeerKey;
+use crate::messages::{Request, Response, TARGET_RESPONSE_BYTES};
 use crate::node::Node;
+use crate::peer::PeerKey;
 use crate::storage::SnapshotInfo;
 
 /// Once a snapshot qualifies, how long the remaining peers have to report a newer one.

@@ -37,21 +37,21 @@ impl Completeness {
         self.set_state_if(|state| state != State::Suspended, State::RepairRequested);
     }
 
-    pub(super) async fn wait_until_resumed(&self) {
+    pub async fn wait_until_resumed(&self) {
         let mut changes = self.0.subscribe();
         let outcome = changes.wait_for(|&state| state != State::Suspended).await;
         outcome.map(drop).expect("the sender outlives this borrow");
     }
 
     /// Waits for a request, and marks its repair as started.
-    pub(super) async fn start_repair(&self) {
+    pub async fn start_repair(&self) {
         let mut changes = self.0.subscribe();
         while !self.set_state_if(|state| state == State::RepairRequested, State::Repairing) {
             changes.changed().await.expect("the sender outlives this borrow");
         }
     }
 
-    pub(super) fn finish_repair(&self) {
+    pub fn finish_repair(&self) {
         self.set_state_if(|state| state == State::Repairing, State::Complete);
     }
 

@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use rand_core::Rng as _;
 use tokio::sync::oneshot;
 
-use super::{Envelope, Request, Response};
+use super::Node;
 use crate::ConsensusError;
 use crate::committee::ValidatorSet;
-use crate::network::{PeerKey, Receiver};
-use crate::node::Node;
+use crate::messages::{Envelope, Request, Response};
+use crate::network::Receiver;
+use crate::peer::PeerKey;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a request has before another one is sent as well.
