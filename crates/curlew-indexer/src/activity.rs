@@ -11,7 +11,7 @@ use curlew_messages::block::Event;
 use foldhash::HashMap;
 use hdrhistogram::Histogram;
 
-use crate::index_writer::Change;
+use crate::batch::Change;
 
 /// The interval length and the interval count of each [`TimeRange`].
 const RESOLUTIONS: [(u64, usize); 3] = [(1000, 300), (10_000, 360), (300_000, 288)];

@@ -35,7 +35,7 @@ impl RowKind {
                     crate::backfill::RECORDING_PROGRESS_KEY,
                     crate::stored_votes::KEY,
                     crate::open_totals::KEY,
-                    crate::import::PROGRESS_KEY,
+                    IMPORT_PROGRESS_KEY,
                     crate::skipped_log::KEY,
                     crate::stored_acceptances::KEY,
                 ]
@@ -116,3 +116,6 @@ impl Index {
         Ok(self.get_row(Table::Progress, Coverage::KEY)?.unwrap_or_default())
     }
 }
+
+/// The key of an import's progress in [`Table::Progress`].
+pub(crate) const IMPORT_PROGRESS_KEY: &[u8] = b"import";

@@ -14,14 +14,11 @@ use curlew_rules::MemberId;
 use curlew_segments::{Key, MemberChunk, MemberLog, TreeCursor, create_data_error, parse_value};
 
 use crate::Coverage;
-use crate::coverage::RowKind;
+use crate::coverage::{IMPORT_PROGRESS_KEY, RowKind};
 use crate::index::{Cursor, Index, Row, Table};
 use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
 use crate::replay::{CurrentSessions, IndexSummary};
 use crate::skipped_log::SkippedLog;
-
-/// The key of [`LogProgress`] in [`Table::Progress`].
-pub(crate) const PROGRESS_KEY: &[u8] = b"import";
 
 /// What the cursor reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +66,7 @@ impl Import {
         index.write(vec![coverage.to_row()])?;
         let start = index.get_cursor()?;
         let heights = start.get_indexed_height() + 1..=segment.header.last_height;
-        let progress = index.get_row::<LogProgress>(Table::Progress, PROGRESS_KEY)?;
+        let progress = index.get_row::<LogProgress>(Table::Progress, IMPORT_PROGRESS_KEY)?;
         // The rows of an interrupted import would hide the later ones of a skipped log.
         let skips_log = may_skip_log && start.height == 0 && progress.is_none();
         let progress = progress.filter(|it| heights.contains(&it.height)).unwrap_or_default();
@@ -176,7 +173,7 @@ impl Import {
             rows.extend(self.progress.add_batch(self.member, &self.nonces, batch)?);
         }
         self.progress.height = height;
-        rows.push((Table::Progress, PROGRESS_KEY.to_vec(), self.progress.to_stored()));
+        rows.push((Table::Progress, IMPORT_PROGRESS_KEY.to_vec(), self.progress.to_stored()));
         self.index.write(rows)
     }
 

@@ -3,8 +3,6 @@
 //! All of it follows from the ledger. It is written atomically but without waiting for the disk; a
 //! gateway that loses a suffix of its writes, or all of them, follows the ledger from there again.
 
-mod batch;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -19,9 +17,9 @@ use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionK
 use curlew_segments::{History, parse_value};
 use serde::{Deserialize, Serialize};
 
-pub use self::batch::BatchRecord;
 use crate::SessionId;
-use crate::staleness::BacklogCache;
+use crate::backlog::BacklogCache;
+pub use crate::batch::BatchRecord;
 use crate::subjects::Subject;
 use crate::summary::Summary;
 
@@ -236,6 +234,13 @@ impl Cursor {
 
     pub(crate) fn to_row(&self) -> Row {
         (Table::Progress, CURSOR_KEY.to_vec(), self.to_stored())
+    }
+}
+
+impl BatchRecord {
+    pub(crate) fn to_row(&self) -> Row {
+        let last_position = self.positions().end - 1;
+        (Table::Batches, last_position.to_be_bytes().to_vec(), self.to_stored())
     }
 }
 

@@ -19,20 +19,13 @@ use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{BarReason, MemberId};
 use curlew_segments::TaggedTransaction;
 
+use crate::batch::Change;
 use crate::date_ranges::DateRanges;
 use crate::groups::GroupRow;
 use crate::index::{
     BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, Table, UnindexedBatch,
 };
 use crate::{SessionId, days, holders, policy_versions, reaudits};
-
-/// The transactions of one batch whose state an event or a vote changed.
-pub struct Change<'a> {
-    /// The batch after the change.
-    pub record: &'a BatchRecord,
-    /// The transactions that changed.
-    pub indices: IndexSet,
-}
 
 /// Applies ledger events to the index.
 pub struct IndexWriter {

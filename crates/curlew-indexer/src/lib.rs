@@ -5,6 +5,8 @@
 pub mod activity;
 pub mod anonymity;
 pub mod backfill;
+mod backlog;
+mod batch;
 mod coverage;
 mod date_ranges;
 pub mod day_reports;
@@ -37,11 +39,12 @@ pub mod subjects;
 pub mod summary;
 mod totals;
 
+pub use self::batch::Change;
 pub use self::coverage::Coverage;
 pub use self::days::IndexedVerdict;
 pub use self::groups::GroupRow;
 pub use self::import::Import;
-pub use self::index_writer::{Change, IndexWriter};
+pub use self::index_writer::IndexWriter;
 pub use self::open_totals::{OpenCheckpoint, OpenGroup, OpenTotals};
 pub use self::payment_ages::{LedgerEnd, PaymentAges, PositionLog};
 pub use self::session::SessionId;

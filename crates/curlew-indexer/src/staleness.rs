@@ -7,8 +7,8 @@ use std::ops::Range;
 use curlew_api::{DayStatus, PaymentState, StaleDay};
 use curlew_messages::maintenance::day::{Calendar, Phase};
 use curlew_rules::{Account, Finality, Outcome, SettlementDate};
-use parking_lot::Mutex;
 
+use crate::backlog::Backlog;
 use crate::index::{BatchRecord, Index};
 use crate::listing::{ArchivedTerms, merge_ranges};
 use crate::policy_versions::find_adoption;
@@ -16,18 +16,6 @@ use crate::{IndexedVerdict, PaymentAges};
 
 /// The most overdue batches of one date that every check reads. With more, all its passes are stale.
 const MAX_SCANNED_BATCH_COUNT: usize = 20_000;
-
-/// For each date, the senders of the overdue payments beyond the limits of a check, so that a long
-/// backlog is read once.
-#[derive(Default)]
-pub(crate) struct BacklogCache(Mutex<BTreeMap<SettlementDate, Backlog>>);
-
-#[derive(Default)]
-struct Backlog {
-    /// The positions that have been read.
-    positions: Range<u64>,
-    accounts: BTreeSet<Account>,
-}
 
 /// Where a scan of overdue batches ended.
 struct ScanEnd {

@@ -9,7 +9,7 @@ use curlew_messages::maintenance::reaudit::Recording;
 use curlew_rules::{MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::index_writer::Change;
+use crate::batch::Change;
 
 /// The violations that are kept for each rule, so that a frequent kind displaces no rare one.
 const MAX_VIOLATION_COUNT: usize = 20;

@@ -11,8 +11,6 @@ use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{Finality, MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Row, Table};
-
 /// The public state of one batch of any member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchRecord {
@@ -119,9 +117,12 @@ impl BatchRecord {
             self.heights.push(height);
         }
     }
+}
 
-    pub(crate) fn to_row(&self) -> Row {
-        let last_position = self.positions().end - 1;
-        (Table::Batches, last_position.to_be_bytes().to_vec(), self.to_stored())
-    }
+/// The transactions of one batch whose state an event or a vote changed.
+pub struct Change<'a> {
+    /// The batch after the change.
+    pub record: &'a BatchRecord,
+    /// The transactions that changed.
+    pub indices: IndexSet,
 }
