@@ -4,6 +4,7 @@
 //! the two that exchange a [`VoteStatus`] with the member's other processes.
 
 mod acceptance_relay;
+mod leases;
 mod peer_votes;
 mod unrecorded_verdicts;
 mod verdict_queries;

@@ -1,6 +1,6 @@
 //! Rules out a served verdict without the holders, from the heartbeats of the member's other processes.
 //!
-//! A process serves an unrecorded verdict more than [`QUERY_LEASE_MS`](crate::verdict_durability::verdict_queries::QUERY_LEASE_MS)
+//! A process serves an unrecorded verdict more than [`QUERY_LEASE_MS`](crate::verdict_durability::leases::QUERY_LEASE_MS)
 //! after it has counted the votes, or within the window of the [receipts](crate::verdict_durability::vote_receipts). So none is
 //! served if every process has run since the batch's ordering, and had no such votes recently and after that window.
 
@@ -12,7 +12,7 @@ use curlew_messages::shards::ReplicaId;
 use serde::{Deserialize, Serialize};
 
 use super::VerdictDurability;
-use super::verdict_queries::MAX_QUERY_AGE_MS;
+use super::leases::MAX_QUERY_AGE_MS;
 use crate::ledger::LedgerView;
 use crate::ledger::sessions::Session;
 use crate::submission::Submissions;

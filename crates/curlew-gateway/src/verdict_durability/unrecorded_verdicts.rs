@@ -18,7 +18,7 @@ use curlew_messages::verdict_votes::select_votes;
 use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use itertools::Itertools;
 
-use super::verdict_queries::QUERY_LEASE_MS;
+use super::leases::QUERY_LEASE_MS;
 use super::{DurabilityContext, VerdictDurability};
 use crate::error::GatewayError;
 use crate::submission::own_batch::OwnBatch;

@@ -17,8 +17,9 @@ use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
 use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
 
 use super::DurabilityContext;
+use super::leases::{DEALER_LEASE_MS, MAX_QUERY_AGE_MS, RESULT_LIFETIME_MS};
+use super::unrecorded_verdicts::UnrecordedVerdicts;
 use super::vote_receipts::{ReceiptQuery, WINDOW_WAIT_MS};
-use super::vote_recovery::VoteRecovery;
 use crate::error::GatewayError;
 use crate::ledger::sessions::Session;
 
@@ -26,16 +27,6 @@ use crate::ledger::sessions::Session;
 const QUERY_INTERVAL_MS: u64 = 250;
 /// The evaluations that span [`WINDOW_WAIT_MS`].
 const WINDOW_EVALUATION_COUNT: usize = (WINDOW_WAIT_MS / QUERY_INTERVAL_MS) as usize + 1;
-/// While another process runs, it can have votes stored at any time. An evaluation then uses only
-/// replies to queries of at most this age.
-pub(super) const MAX_QUERY_AGE_MS: u64 = 1000;
-/// How long the result of such an evaluation is used.
-const RESULT_LIFETIME_MS: u64 = 500;
-/// The longest time from a query to a `pending` verdict that rests on it.
-pub(super) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
-/// For this long after its ordering, only the dealing process serves the verdicts of a batch, and needs no
-/// query. It exceeds [`QUERY_LEASE_MS`].
-pub(super) const DEALER_LEASE_MS: u64 = 5000;
 /// A listing waits 2 to 3 times this long for the holders of a payment.
 const TIMEOUT_INTERVAL_MS: u64 = 10_000;
 /// A request that repeats a payment waits for its holders for this long, and for [`REPLY_BLOCK_COUNT`]
@@ -378,5 +369,24 @@ impl DurabilityContext<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// How long a batch is queried before the holders' own votes count. A ledger that is merely slow records
+/// them sooner, and needs no copy from each process.
+const RECOVERY_TIMEOUT_MS: u64 = 3000;
+
+pub(super) struct VoteRecovery {
+    pub(super) start_ms: u64,
+    pub(super) policy_version: u64,
+    /// Each holder's verified vote. A later one covers all that still lacks a verdict.
+    pub(super) own_votes: BTreeMap<AuditorId, SignedVote>,
+    pub(super) storage: Option<UnrecordedVerdicts>,
+}
+
+impl VoteRecovery {
+    pub(super) fn new(now_ms: u64, policy_version: u64) -> Self {
+        let start_ms = now_ms + RECOVERY_TIMEOUT_MS;
+        Self { start_ms, policy_version, own_votes: BTreeMap::new(), storage: None }
     }
 }

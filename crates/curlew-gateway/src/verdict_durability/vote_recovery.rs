@@ -3,8 +3,6 @@
 //! The holders' [replies](crate::verdict_durability::verdict_queries) have their own votes. Any process of the member counts
 //! those, and then makes them [durable](crate::verdict_durability::unrecorded_verdicts) as the dealing process would.
 
-use std::collections::BTreeMap;
-
 use curlew_crypto::InvalidSignature;
 use curlew_follower::pacing::Now;
 use curlew_indexer::IndexWriter;
@@ -13,29 +11,11 @@ use curlew_messages::verdict_votes::HeldBatch;
 use curlew_messages::{AuditorId, Committee, Network, Outcomes};
 
 use super::DurabilityContext;
-use super::unrecorded_verdicts::{CountedVotes, UnrecordedVerdicts};
-use super::verdict_queries::{DEALER_LEASE_MS, QueriedBatch};
+use super::leases::DEALER_LEASE_MS;
+use super::unrecorded_verdicts::CountedVotes;
+use super::verdict_queries::{QueriedBatch, VoteRecovery};
 use crate::error::GatewayError;
 use crate::submission::own_batch::VoteCount;
-
-/// How long a batch is queried before the holders' own votes count. A ledger that is merely slow records
-/// them sooner, and needs no copy from each process.
-const RECOVERY_TIMEOUT_MS: u64 = 3000;
-
-pub(super) struct VoteRecovery {
-    start_ms: u64,
-    policy_version: u64,
-    /// Each holder's verified vote. A later one covers all that still lacks a verdict.
-    own_votes: BTreeMap<AuditorId, SignedVote>,
-    pub(super) storage: Option<UnrecordedVerdicts>,
-}
-
-impl VoteRecovery {
-    pub(super) fn new(now_ms: u64, policy_version: u64) -> Self {
-        let start_ms = now_ms + RECOVERY_TIMEOUT_MS;
-        Self { start_ms, policy_version, own_votes: BTreeMap::new(), storage: None }
-    }
-}
 
 impl QueriedBatch {
     /// Adds the `votes` that a holder or a witness stores with `batch`.
