@@ -135,7 +135,11 @@ impl Simulation {
             }
             ClientOutput::Updates(updates) => {
                 for (id_tag, state) in updates {
-                    if let Some((index, handle)) = self.client.find_stream(gateway, id_tag) {
+                    let get_outcome = |index| self.get_state(index)?.get_outcome();
+                    // As in the API, no pending state follows the verdict in one response.
+                    if let Some((index, handle)) = self.client.find_stream(gateway, id_tag)
+                        && (state.get_outcome().is_some() || get_outcome(index).is_none())
+                    {
                         self.handle_state(handle, index, state);
                     }
                 }

@@ -1,7 +1,7 @@
 //! A process that is partitioned while another takes over its shards neither reports nor files old content.
 
 use curlew_api::{Revision, Wait};
-use curlew_gateway::TaggedPayment;
+use curlew_gateway::{ReplicaFrame, TaggedPayment};
 use curlew_messages::codec;
 use curlew_messages::entry::Entry;
 use curlew_messages::message::Message;
@@ -160,4 +160,37 @@ fn resubmitted_payment_is_not_resumed_after_the_next_owner_has_reported_its_refu
 #[test]
 fn resubmitted_payment_is_not_resumed_after_an_owner_between_has_reported_its_refusal() {
     assert_refusal_stays_final(|it| Request::FindPayment(it.id_tag), true);
+}
+
+/// The updates for the first submission reach the coordinator after it has answered a repetition from its index.
+#[test]
+fn delayed_update_does_not_follow_the_verdict_of_a_repetition() {
+    let (mut simulation, [owner, coordinator, _]) = (start_replicas(), REPLICAS);
+    let record = create_payment(&simulation, owner, "a");
+    drop_answers(&mut simulation);
+    simulation.prefer_replica(Some(coordinator));
+    let index = simulation.submit_record(record);
+    wait_for_state(&mut simulation, index, Wait::None);
+    let updates = Frames::default();
+    for delivers_answers in [false, true] {
+        let updates = updates.clone();
+        simulation.set_frame_filter(move |sender, recipient, frame| {
+            let is_update = (sender, recipient) == (owner, coordinator)
+                && !ReplicaFrame::decode(frame).unwrap().is_heartbeat();
+            updates.borrow_mut().extend(is_update.then(|| (sender, recipient, frame.clone())));
+            let is_answer = matches!(
+                codec::decode(frame),
+                Ok(Message::Answers(_) | Message::EncryptedAnswers(_))
+            );
+            !is_update && (delivers_answers || !is_answer)
+        });
+        simulation.run_for(5000);
+    }
+    simulation.resubmit_payment(index);
+    assert!(simulation.get_state(index).unwrap().get_outcome().is_some());
+    deliver_all_frames(&mut simulation);
+    for (sender, recipient, frame) in updates.take() {
+        simulation.send_frame(sender, recipient, frame);
+    }
+    assert_clean(simulation);
 }
