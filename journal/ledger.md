@@ -105,3 +105,37 @@ Alternating runs on tmpfs, with 60 MB/s offered for 2 s:
   a Byzantine voter could then force timeouts.
 - The `byzantine` feature costs nothing at run time. It is off so that a production binary cannot be
   configured to misbehave; turn it on for fault tests.
+
+## The consensus benchmark
+
+```sh
+cargo bench -p curlew-consensus --bench latency -- interval_ms=25 killed=3
+```
+
+The benchmark runs 12 processes on loopback with a trivial state machine. For 10 s it submits 5,000
+entries of 2 KB a second, each to two nodes; the faults start after 1 s. Latency runs from
+submission to the certified result at the origin.
+
+The machine has 32 AMD EPYC cores and one ext4 disk, and other work kept its load average between 45
+and 108, so these figures are pessimistic. Each is the median of 6 runs, with the range. They date from commit 8834ef3c, and
+those of idling, memory and epochs from d0bf00e1.
+
+| case | blocks/s | p50, ms | p99, ms | cores, all nodes |
+| --- | --- | --- | --- | --- |
+| 50 ms interval | 15 | 83 (54-153) | 154 (120-1,002) | 3.0 |
+| 25 ms interval | 26 | 60 (41-156) | 231 (74-1,668) | 3.5 |
+| 25 ms, 1 node killed | 27 | 58 (30-7,112) | 282 (142-9,325) | 3.7 |
+| 25 ms, 3 nodes killed | 22 | 87 (32-129) | 267 (180-817) | 2.9 |
+| 25 ms, 3 nodes paused | 27 | 58 (31-154) | 235 (133-314) | 3.5 |
+| 7 nodes on 2 cores, 50 ms, 200 entries/s (3 runs) | 17 | 78 (64-79) | 160 (106-227) | 0.9 |
+| idle (2 runs) | 1 | | | 0.21 |
+
+| cost | value |
+| --- | --- |
+| CPU per node and block | 12 ms for an empty block, about 15 ms under this load |
+| syncs per node and block | 2 |
+| bytes written per node and block | the entries once, plus about 25 KB |
+| start-up, key generation included | 0.7-2.8 s |
+| peak memory of a node | 39 MB at 2,000 entries of 400 B a second |
+| change of epoch at that load (`epochs=3`, 9 changes) | 0.5 s (0.4-1.0) from the request; no entry took over 0.5 s |
+| verification of one certificate | 1.9 ms |
