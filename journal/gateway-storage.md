@@ -78,3 +78,30 @@ Neither half suffices alone: the write can be deleted, and the wait must end. Th
 because 40 gateways would each flush the disk several times a block; I did not measure that. A write
 holds all counted verdicts of unsettled batches, so there is no log to truncate. The history checker no
 longer excuses a restart.
+
+## The benchmarks of the key-value store
+
+```sh
+cargo run --release -p curlew-lsm --example lsm_benchmark -- DIRECTORY 30
+```
+
+One thread looks up each new key and writes its row, while flushes and merges run. This is one run on
+32 vCPUs of an AMD EPYC machine at a load average of 70 to 110, with the files in the page cache. It dates from commit 4619321c.
+
+| rows | files | lookup on a request's thread, µs | lookup and write on the state machine, µs | rows a second |
+| --- | --- | --- | --- | --- |
+| 1 million | 5 | 2.1 | 1.4 | 279,000 |
+| 10 million | 3 | 6.2 | 1.4 | 130,000 |
+| 17 million, the slowest | 4 | 17.5 | 3.3 | 48,000 |
+| 30 million | 6 | 10.4 | 1.6 | 82,000 |
+
+At 30 million rows the store had 2.3 GB, had written 12.6 GB, and opened in 0.4 ms. The process peaked
+at 104 MB. A lookup of a new key reads one filter of each run, so it stays fast while the page cache
+holds the filters, which take 1.5 bytes for each row.
+
+```sh
+cargo run -p curlew-lsm --example lsm_bursts -- DIRECTORY 40 1000 150
+```
+
+This gives 40 stores 250 KB/s each for 150 s, about the rate of the indexes at 20,000 payments a second. In one run on 32 shared Xeon vCPUs, they
+together wrote 34 MB in the median second and 68 MB in the worst. A store had 7.5 files on average and at most 17.

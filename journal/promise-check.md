@@ -1,7 +1,7 @@
 # The independent promise check
 
 The author of `curlew-faults` is a model that wrote none of the product. The tool and its current
-figures are in `docs/fault-tests.md`. The 32 cores were shared with compilers and other clusters
+figures are [below](#results-of-the-fault-scenarios-for-release-010). The 32 cores were shared with compilers and other clusters
 throughout (load average 43 to 175), so the latencies here say little about the product's speed.
 
 ## What is promised, and what checks it
@@ -259,7 +259,7 @@ The recorder's large canary amounts put all 280 groups above a daily limit, so t
 
 ## Repeated at `71c692b`
 
-The checker is a model that wrote none of the product. `docs/fault-tests.md` has the test bed, the faults and the latencies.
+The checker is a model that wrote none of the product. [The results](#results-of-the-fault-scenarios-at-commit-71c692b) have the test bed, the faults and the latencies.
 The promises are those above, and these:
 
 | promise | source | check | result |
@@ -296,3 +296,105 @@ kept their results, certificates from segments verified, only the 7 wrong statem
 - 10,000 seeds. At `aff976c`, 300 default seeds and 100 with `--pruning` passed, and 199 of 200 with `--replicas`.
 - A verdict that really becomes `unknown`, advices during a failover, and a member's retirement, on real processes.
 - A power loss during a day close, and member changes or re-audits at 20,000/s.
+
+## Results of the fault scenarios at commit 71c692b
+
+All 94 scenarios pass at commit 71c692b, with `--firms 12 --auditors-per-firm 2 --members 6 --rate 300`.
+
+### Partitions and power loss at peak load
+
+That commit also ran the default network on 16 virtual machines of 8 cores, one for each firm and 4 for the gateways, under
+`curlew-faults record --rate 20000` from another. The round trip to and between firms was 30 ms, and the block retention 20 s.
+The busiest member had a [gateway process](../docs/operations/gateway-replicas.md) on each of the 4, the next two members on 2, and the others on 1.
+Each row is one occurrence, and the machines' speeds vary by up to a factor of 2.
+
+| seconds | partition | busiest member's slowest verdict, s | any member's, s |
+| --- | --- | --- | --- |
+| 5 to 12 | a gateway machine from all others | 2.3 | 16.1 |
+| 20 to 26 | a gateway machine from all but the clients | 2.9 | 8.9 |
+| 33 to 40 | 2 gateway machines from the other 2 | 2.0 | 2.0 |
+| 44 to 50 | a gateway machine to the other 3, one-way | 1.9 | 1.9 |
+| 54 to 60 | 3 firms from all others | 2.2 | 2.4 |
+| 66 to 72, 79 to 84 | 3 further firms to all others, one-way; then 6 firms from 6 | 38.1 | 38.1 |
+
+Few verdicts arrived between the last two partitions, and until about 10 s after them. The cause is not known.
+
+| seconds | power loss, which drops unsynced writes | busiest member's slowest verdict, s | any member's, s |
+| --- | --- | --- | --- |
+| 7 to 14 | 2 firms | 1.1 | 1.2 |
+| 20 to 25 | a gateway machine | 1.9 | 9.7 |
+| 35 to 38 | all 16 machines | 11.4 | 11.8 |
+
+The two histories have 1,840,018 and 1,000,031 payments, and no violation. Every payment was accepted once and ended with
+7 holders. In the day close after the power losses, the 273 correct statements passed, and the 7 that were wrong by one
+minor unit failed.
+
+## Results of the fault scenarios for release 0.1.0
+
+These results predate substitutes and witnessed acceptance, and do not cover `verifiers` or the two `daily`
+variants with a cheating member. They are from a release build at the default size. The machine has 32 AMD EPYC cores, and
+the data was on tmpfs. Three clusters and other work shared it, so the latencies are pessimistic; each
+row is one run. Latency runs from a payment's due time to its verdict at the sender. The gap is the
+longest time without any verdict. [Performance](../docs/operations/performance.md#under-faults) has the latency at 20,000/s
+with a firm down and a liar.
+
+These groups ran at the default rate, and their durations add up to 19 minutes.
+
+| group | load average | payments | result |
+| --- | --- | --- | --- |
+| `firm-loss` | 128 | 82,335 | p99 at most 525 ms, gap at most 216 ms; 571 and 239 ms with 9 auditors in each firm |
+| `few-holders` | 111 | 199,686 | 128 transactions with 4 holders had verdicts within 1.2 s; 19 with 3 waited 60 s, and had theirs 4.4 s after a fourth was started |
+| `refusal` | 128 | 67,826 | the first 300 payments were refused within 9.6 s; 4,755 stored transactions were erased |
+| `ledger-stall` | 111 | 64,784 | 300 verdicts and certificates during the stall |
+| `total-crash` | 111 | 48,921 | 300 of 300 accepted payments got verdicts; all nodes were ready after 5.0 s and 5.6 s |
+| `collusion` | 89 | 45,366 | p99 at most 280 ms, gap at most 101 ms |
+| `lying-auditor` | 89 | 73,303 | p99 at most 532 ms, gap at most 175 ms; 561 and 129 ms with 9 auditors in each firm |
+| `cheating-member` | 93 | 95,250 | for the other members, p99 at most 707 ms and gap at most 178 ms |
+| `faulty-ledger` | 91 | 131,674 | p99 at most 1,348 ms, gap at most 438 ms |
+| `auditor-recovery` | 213 | 243,017 | ready within 1.3 s; gap at most 177 ms |
+| `ledger-recovery` | 198 | 258,122 | ready within 10.1 s; gap at most 361 ms |
+| `gateway-recovery` | 213 | 248,010 | ready within 8.3 s; gap at most 164 ms |
+
+Some recoveries cost more time than readiness suggests:
+
+- An auditor that restarts faster than the acceptance deadline can be
+  [suspended](../docs/internals/protocol.md#suspension) for the acknowledgements that it missed, and the penalty
+  doubles with each repetition.
+- A gateway that restarts under load admits no payment until its earlier batches close, which takes
+  up to the acceptance deadline.
+
+Every role exits with an error that names the cause when its disk is full, and recovers once it has
+space.
+
+### Jobs
+
+All 32 variants of that release passed with `--rate 200`, at load averages of 30 to 83. Their durations add up to 24 minutes.
+
+| scenario | result |
+| --- | --- |
+| `churn/destroyed-firm` | 52 transactions had 5 holders and 573 had 6; the two commands took 1.3 s; all 1,936 records were restored |
+| `churn/random-kills` | 24 auditors and 24 ledger nodes were killed; all 6,154 records were restored |
+| `churn/old-share` | none of 72 old shares gave its record |
+| `churn/four-holders` | the tags failed for all 8 rows with the liar among 4 holders |
+| `churn/LIE` | the refresh took 3.6 to 19 s |
+| `daily/LIE` | the breaches showed after 26 to 36 s; 280 groups closed in 1.6 to 7.0 s |
+| `daily/two-lying-firms` | 280 groups closed in 6.5 s, while the firms lied |
+| `daily/lost-committee` | 280 groups closed in 4.9 s |
+| `reaudit/lost-holders` | 1,832 verdicts for each rule; 464 and 435 payments were newly flagged |
+| `reaudit/LIE` | 1,630 to 2,358 verdicts for each rule, in 0.5 to 17 s |
+
+The 60 s for a breach need spare CPU, because checkpoints run at a lower priority than payments.
+
+### Power loss at 5,000 payments a second
+
+The default network ran on 4 virtual machines of 8 cores, under `curlew-faults record --rate 5000` from a
+fifth. All four lost power 7 times in 220 s, which dropped their unsynced writes, and one lost it once more.
+The cuts interrupted checkpoints, a start-up, a replacement and a refresh.
+
+| check afterwards | result |
+| --- | --- |
+| history | no violation in 1,099,986 payments, all of them accepted |
+| day close | 273 correct statements pass, and the 7 that are wrong by one minor unit fail |
+| re-audit of both rules | all 2,199,972 verdicts equal the plaintext evaluation |
+| `read-records` | 7 consistent shares of every transaction, and no stale one |
+| slowest verdict | 15 s, or 27 s for a client whose TCP connection stalled at this network's MTU of 60,000 bytes |

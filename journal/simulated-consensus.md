@@ -88,3 +88,15 @@ The old rules double the block interval across distance. The window shrinks only
 propagation alone stays below that at 100 ms. On real machines, TCP's congestion window, busy processors and 0.1.0's relays probably added the
 rest. The simulator has none of these, and for the same reason it misses today's loss of throughput at 200 ms. A model of the congestion
 window is the next thing to add.
+
+## Simulated and measured latency at commit 9b0ba66
+
+| load | round trip | simulated p50, ms | p50 on [separate machines](../docs/operations/performance.md), ms |
+| --- | --- | --- | --- |
+| 5/s | 30 ms | 199 | 201 |
+| 20,000/s | 30 ms | 230 | 282 |
+| 20,000/s | 30 ms, with 0.5% loss | 285 | 364 |
+| 20,000/s | 100 ms | 632 | 739 |
+| 20,000/s | 200 ms | 1,212 | 1,914, and only 17,100/s |
+
+The last column is for commit 9b0ba66, and both are for its path, on which holders exchange their answers after the receipts.

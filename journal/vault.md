@@ -133,3 +133,48 @@ because a process rewrites a manifest before it relies on it, so the test demand
 - One flipped bit costs an auditor a chunk, and the ledger repairs one range that covers all its
   damaged chunks.
 - Cold reads are unmeasured: a replacement reads nearly all record blobs, 10 GB at 20 million.
+
+## The benchmarks of the store
+
+Measured with rows of format version 1 on an idle 8-core AMD EPYC virtual machine with AVX-512 and one virtio disk (ext4 without a
+journal). All reads came from the page cache. The figures date from commit 387ad266.
+
+In a network with 2 screening keys and 40 members, a payment's 7 holders write about 6.8 KB in all:
+
+| Written to | Bytes |
+| --- | --- |
+| intake log | 5,230 |
+| vault, segment headers and checkpoints | 1,110 |
+| the file system's metadata | 420 |
+
+The first benchmark does the storage work of replacing one of 60 auditors, which moves 11% of each
+other auditor's rows. It runs 60 vaults with 4 million transactions, or 28 million rows without flows.
+Ranges cover two runs. CPU and bytes are per stored row, whether or not it moves.
+
+```sh
+cargo run --release -p curlew-store --example vault_benchmark -- 60 4000000 1200000
+```
+
+| Step | Time | CPU | Bytes written |
+| --- | --- | --- | --- |
+| insert | 8.0-8.4 s | 2.0-2.1 us | 101 |
+| scan that selects nothing | 0.16 s | 45 ns | |
+| scan that decodes everything | 1.2 s | 350 ns | |
+| scan for the leaver's rows | 0.59 s | 141-142 ns | |
+| stage | 0.55 s | 102-107 ns | 13 |
+| commit and erase | 0.26-0.27 s | 56-60 ns | 4.9 |
+
+The vaults take 92 bytes per row before and 110 after. One vault with 100 million transactions
+(`1 100000000 1200000`) has 333 files and the same costs per row, and opens in 6 ms.
+
+In the second benchmark each store puts 800 items of 3 rows a second in 40 commits, and moves them to
+its vault, with flows, after 0.5 s. Each row is one run.
+
+```sh
+cargo run --release -p curlew-store --example store_benchmark -- 60 3 8
+```
+
+| Stores | Commit p50 | Commit p99 | Cores | Restart of one store |
+| --- | --- | --- | --- | --- |
+| 1 | 1.5 ms | 3.5 ms | 0.04 | 21 ms |
+| 60 | 1.3 ms | 6.9 ms | 1.5 | 35 ms |
