@@ -11,6 +11,7 @@ use curlew_messages::history_query::HistoryReport;
 use curlew_messages::message::Outbox;
 use curlew_messages::segment::{MAX_UNCERTIFIED_COUNT, SegmentHeader, SegmentReport};
 use curlew_messages::{FirmId, NodeId};
+use curlew_timers::TimerTable;
 use tracing::{error, warn};
 
 use crate::block_cache::BlockCache;
@@ -42,6 +43,18 @@ struct BuiltSegment {
     needs_consolidation: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timer {
+    /// The next attempt to build after a failure.
+    Retry,
+    /// When a lasting failure to build is logged.
+    Warning,
+    /// The next step of the index of subjects.
+    Index,
+    /// The check of the next segment.
+    Scrub,
+}
+
 /// The state machine. Its methods block on files and compute for long, so it needs its own thread.
 pub struct Archiver {
     firm: FirmId,
@@ -54,16 +67,12 @@ pub struct Archiver {
     block_cache: BlockCache,
     /// The built segments that the store does not serve yet.
     unconfirmed: VecDeque<BuiltSegment>,
-    retry_ms: u64,
-    index_due_ms: u64,
-    /// When the lasting failure to build is logged.
-    warning_ms: Option<u64>,
+    timers: TimerTable<Timer>,
     consolidation: Consolidation,
     /// The segments that the scrub's pass has yet to check, modulo `scrubbed_count`.
     unscrubbed: Range<u64>,
     /// The number of segments at the start of that pass.
     scrubbed_count: u64,
-    scrub_ms: u64,
     query_responder: QueryResponder,
     history_reports: Vec<HistoryReport>,
     outbox: Outbox,
@@ -80,13 +89,10 @@ impl Archiver {
             builder: None,
             block_cache: BlockCache::default(),
             unconfirmed: VecDeque::new(),
-            retry_ms: 0,
-            index_due_ms: 0,
-            warning_ms: None,
+            timers: TimerTable::default(),
             consolidation: Consolidation::default(),
             unscrubbed: 0..0,
             scrubbed_count: 0,
-            scrub_ms: 0,
             query_responder: QueryResponder::default(),
             history_reports: Vec::new(),
             outbox: Outbox::default(),
@@ -105,12 +111,12 @@ impl Archiver {
                 let network = source.get_network();
                 self.consolidation.advance(now_ms, &self.store, &network, &mut self.outbox)
             });
-        if now_ms < self.retry_ms {
+        if self.timers.is_running(Timer::Retry, now_ms) {
             return false;
         }
         let error = match upkeep.and_then(|()| self.build_segment(now_ms, source)) {
             Ok(has_built) => {
-                self.warning_ms = None;
+                self.timers.stop(Timer::Warning);
                 self.answer_queries(now_ms, source);
                 self.index_subjects(now_ms);
                 return has_built;
@@ -119,11 +125,12 @@ impl Archiver {
         };
         // A file that is not certified has no repair, so the builder returns to the served segment.
         self.latest = self.store.get_served_segment().map(|(_, segment)| segment.header);
-        (self.builder, self.retry_ms) = (None, now_ms + RETRY_DELAY_MS);
+        self.builder = None;
+        self.timers.set(Timer::Retry, now_ms + RETRY_DELAY_MS);
         self.block_cache = BlockCache::default();
-        if now_ms >= *self.warning_ms.get_or_insert(now_ms + WARNING_INTERVAL_MS) {
+        self.timers.set_if_stopped(Timer::Warning, now_ms + WARNING_INTERVAL_MS);
+        if self.timers.take_expired(Timer::Warning, now_ms) {
             warn!(%error, index = self.get_next_index(), "cannot build the next segment");
-            self.warning_ms = None;
         }
         false
     }
@@ -160,7 +167,7 @@ impl Archiver {
 
     /// Writes the next file of the subject index if one is due, at the rate of the scrub.
     fn index_subjects(&mut self, now_ms: u64) {
-        if now_ms >= self.index_due_ms
+        if !self.timers.is_running(Timer::Index, now_ms)
             && self.store.is_complete()
             && let Some((index, history)) =
                 self.store.subjects.as_ref().zip(self.store.get_history())
@@ -174,7 +181,7 @@ impl Archiver {
                     WARNING_INTERVAL_MS
                 }
             };
-            self.index_due_ms = now_ms + pause_ms;
+            self.timers.set(Timer::Index, now_ms + pause_ms);
         }
     }
 
@@ -267,7 +274,10 @@ impl Archiver {
     /// Checks the next file. A pass starts at a segment that depends on `height`, so a node that
     /// restarts often still covers all of them.
     fn scrub_segment(&mut self, now_ms: u64, height: u64) -> io::Result<()> {
-        let served = self.store.get_served_segment().filter(|_| now_ms >= self.scrub_ms);
+        let served = self
+            .store
+            .get_served_segment()
+            .filter(|_| !self.timers.is_running(Timer::Scrub, now_ms));
         let Some(count) = served.map(|(_, segment)| segment.header.index + 1) else {
             return Ok(());
         };
@@ -276,10 +286,11 @@ impl Archiver {
         }
         let index = self.unscrubbed.next().expect("a pass has a segment") % self.scrubbed_count;
         let pause_ms = if self.unscrubbed.is_empty() { SCRUB_PASS_INTERVAL_MS } else { 0 };
-        self.scrub_ms = now_ms + pause_ms;
+        self.timers.set(Timer::Scrub, now_ms + pause_ms);
         if let Some(file) = self.store.check_file(index, None)? {
             let byte_count = file.votes.len() + file.blobs.iter().map(Bytes::len).sum::<usize>();
-            self.scrub_ms += (byte_count / SCRUB_BYTES_PER_MS) as u64;
+            let read_ms = (byte_count / SCRUB_BYTES_PER_MS) as u64;
+            self.timers.set(Timer::Scrub, now_ms + pause_ms + read_ms);
             // Each position has 64 random bytes, so a smaller share of votes needs no second look.
             if 6 * file.votes.len() > byte_count {
                 self.consolidation.add_segment(index);

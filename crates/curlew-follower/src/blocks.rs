@@ -9,7 +9,7 @@ use curlew_messages::confirmation::hash_block;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::message::{FeedItem, Outbox};
 
-use crate::Follower;
+use crate::{Follower, Timer};
 
 /// The most blocks that wait for their policy.
 pub(crate) const MAX_QUEUED_BLOCK_COUNT: usize = 1024;
@@ -62,7 +62,7 @@ impl Follower {
         self.queue.push_back(followed);
         self.backlog_count = u64::MAX;
         self.last_block_ms = Some(now_ms);
-        self.stall_due_ms = None;
+        self.timers.stop(Timer::Stall);
     }
 
     fn verify_block(&self, item: FeedItem<'_>) -> Option<FollowedBlock> {

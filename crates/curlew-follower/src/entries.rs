@@ -9,7 +9,7 @@ use curlew_messages::verdict_votes::RelaySchedule;
 use curlew_messages::{NodeId, codec};
 
 use crate::sources::SOURCE_COUNT;
-use crate::{Follower, STALL_TIMEOUT_MS};
+use crate::{Follower, STALL_TIMEOUT_MS, Timer};
 
 impl Follower {
     /// Sends an encoded entry to the sources.
@@ -46,7 +46,7 @@ impl Follower {
     /// An entry causes a block, which only a sparse feed may omit.
     pub(crate) fn expect_block(&mut self, now_ms: u64) {
         if !self.omissions.is_requested {
-            self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+            self.timers.set_if_stopped(Timer::Stall, now_ms + STALL_TIMEOUT_MS);
         }
     }
 }

@@ -28,6 +28,7 @@ use curlew_messages::message::{FeedItem, Message, Outbox, Subscription};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_proof::CompiledPolicy;
 use curlew_rules::{MemberId, Policy};
+use curlew_timers::TimerTable;
 
 use self::announcements::Announcements;
 pub use self::blocks::FollowedBlock;
@@ -67,6 +68,16 @@ impl LoadedPolicy {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timer {
+    /// The next replacement of a source.
+    Rotation,
+    /// Set while a block is expected, after an entry or after confirmations of it.
+    Stall,
+    /// The next request for a missing policy or roster.
+    PolicyRequest,
+}
+
 /// The follower's state machine.
 pub struct Follower {
     rosters: RosterTracker,
@@ -89,10 +100,7 @@ pub struct Follower {
     /// `next_height` at that time.
     caught_up_height: u64,
     last_rotation_ms: u64,
-    rotation_due_ms: u64,
-    /// Set while a block is expected, after an entry or after confirmations of it.
-    stall_due_ms: Option<u64>,
-    policy_request_due_ms: u64,
+    timers: TimerTable<Timer>,
     /// Runs while the next block lacks its policy or its roster.
     wait_timer: WaitTimer,
 }
@@ -119,9 +127,7 @@ impl Follower {
             caught_up_height: 0,
             last_rotation_ms: 0,
             // The first sources are whichever nodes connect first, so they are replaced early.
-            rotation_due_ms: 0,
-            stall_due_ms: None,
-            policy_request_due_ms: 0,
+            timers: TimerTable::default(),
             wait_timer: WaitTimer::default(),
             rosters: RosterTracker::new(network),
         }
@@ -304,7 +310,7 @@ impl Follower {
                 let Some(id) = missing.filter(|_| !content.is_empty()) else { return true };
                 let Some(policy) = LoadedPolicy::load(id, content) else { return false };
                 self.policy = Some(policy);
-                self.policy_request_due_ms = 0;
+                self.timers.stop(Timer::PolicyRequest);
                 true
             }
             Message::Roster { known_version, changes } => {
@@ -312,7 +318,7 @@ impl Follower {
                 let needed = next.block.result.header.roster;
                 let is_valid = self.rosters.apply_reply(needed, known_version, &changes.0);
                 if self.network().roster_id() == needed && self.find_missing_policy().is_none() {
-                    self.policy_request_due_ms = 0;
+                    self.timers.stop(Timer::PolicyRequest);
                 }
                 is_valid
             }
@@ -323,13 +329,13 @@ impl Follower {
     /// Rotates the sources and repeats a policy request when either is due.
     pub fn handle_timeout(&mut self, now_ms: u64, outbox: &mut Outbox) {
         self.handle_block_timeout(now_ms, outbox);
-        let is_stalled = self.stall_due_ms.is_some_and(|due_ms| now_ms >= due_ms);
+        let is_stalled = self.timers.has_expired(Timer::Stall, now_ms);
         self.end_unconfirmed_omission(now_ms, is_stalled, outbox);
         // The only ledger node that delivers may claim a false backlog, which another's copy refutes.
         let has_lasting_backlog = self.is_lagging()
             && (self.last_caught_up_ms)
                 .is_some_and(|it| now_ms >= it.max(self.last_rotation_ms) + STALL_TIMEOUT_MS);
-        if now_ms >= self.rotation_due_ms || is_stalled || has_lasting_backlog {
+        if !self.timers.is_running(Timer::Rotation, now_ms) || is_stalled || has_lasting_backlog {
             if !self.add_source(outbox) {
                 self.resubscribe(outbox);
             }
@@ -339,8 +345,11 @@ impl Follower {
             // A new subscription is also what skips a backlog.
             let interval_ms =
                 if self.is_lagging() { STALL_TIMEOUT_MS } else { ROTATION_INTERVAL_MS };
-            (self.last_rotation_ms, self.rotation_due_ms) = (now_ms, now_ms + interval_ms);
-            self.stall_due_ms = self.stall_due_ms.map(|_| now_ms + STALL_TIMEOUT_MS);
+            self.last_rotation_ms = now_ms;
+            self.timers.set(Timer::Rotation, now_ms + interval_ms);
+            if self.timers.get(Timer::Stall).is_some() {
+                self.timers.set(Timer::Stall, now_ms + STALL_TIMEOUT_MS);
+            }
         }
         self.request_policy(now_ms, outbox);
     }

@@ -11,7 +11,7 @@ use curlew_messages::codec;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::message::{FeedItem, Message, Outbox};
 
-use crate::Follower;
+use crate::{Follower, Timer};
 
 /// The most bytes of one ledger node's blocks that wait behind an omission.
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -42,7 +42,9 @@ impl Follower {
     /// Whether the follower has a sparse feed and awaits nothing, so that [`Self::handle_timeout`] is
     /// needed only once a second.
     pub fn is_quiescent(&self) -> bool {
-        self.omissions.is_requested && self.stall_due_ms.is_none() && self.queue.is_empty()
+        self.omissions.is_requested
+            && self.timers.get(Timer::Stall).is_none()
+            && self.queue.is_empty()
     }
 
     /// Keeps a block with `digest` that may follow an unconfirmed omission. Returns whether it may.
@@ -92,7 +94,8 @@ impl Follower {
         let (network, last_height) = (self.rosters.latest(), self.next_height - 1);
         if self.confirmations.has_reached(network, self.next_height) {
             let due_ms = now_ms + SOURCE_TIMEOUT_MS;
-            self.stall_due_ms = Some(self.stall_due_ms.map_or(due_ms, |other| other.min(due_ms)));
+            let due_ms = self.timers.get(Timer::Stall).map_or(due_ms, |other| other.min(due_ms));
+            self.timers.set(Timer::Stall, due_ms);
         } else if self.omissions.is_allowed
             && !self.omissions.is_requested
             && self.confirmations.has_quorum(network, |it| it.height == last_height)

@@ -5,7 +5,7 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::message::{Message, Outbox};
 use tracing::warn;
 
-use crate::{Follower, STALL_TIMEOUT_MS};
+use crate::{Follower, STALL_TIMEOUT_MS, Timer};
 
 /// Long enough to ask each of 12 ledger nodes once.
 const WAIT_TIMEOUT_MS: u64 = 5000;
@@ -65,13 +65,13 @@ impl Follower {
             );
         }
         if is_waiting
-            && now_ms >= self.policy_request_due_ms
+            && !self.timers.is_running(Timer::PolicyRequest, now_ms)
             && let Some(firm) = self.sources.choose_other_firm().or(self.sources.iter().next())
         {
             for request in roster_request.into_iter().chain(policy_request) {
                 outbox.send(NodeId::Ledger(firm), &request);
             }
-            self.policy_request_due_ms = now_ms + STALL_TIMEOUT_MS;
+            self.timers.set(Timer::PolicyRequest, now_ms + STALL_TIMEOUT_MS);
         }
     }
 }

@@ -11,6 +11,7 @@ use curlew_messages::maintenance::JobId;
 use curlew_messages::message::{JobFragment, Message, Outbox};
 use curlew_messages::relay::{Envelope, Packet};
 use curlew_messages::{AuditorId, NodeId, codec};
+use curlew_timers::compute_backoff_ms;
 
 use crate::outbound::OutboundTunnel;
 use crate::route::FRAME_OVERHEAD_BYTES;
@@ -171,8 +172,8 @@ impl Retransmitter {
     fn get_tunnel_deadline(&self, tunnel: &OutboundTunnel) -> Option<u64> {
         let start_ms = tunnel.get_wait_start()?.max(self.unacknowledged.front()?.sent_ms);
         let timeout_ms =
-            MIN_TUNNEL_TIMEOUT_MS.saturating_mul(2u64.saturating_pow(self.stalled_tunnel_count));
-        Some(start_ms + timeout_ms.min(REPLY_TIMEOUT_MS) + 2 * tunnel.round_trip_ms)
+            compute_backoff_ms(MIN_TUNNEL_TIMEOUT_MS, REPLY_TIMEOUT_MS, self.stalled_tunnel_count);
+        Some(start_ms + timeout_ms + 2 * tunnel.round_trip_ms)
     }
 
     fn remove_fragments(&mut self, is_removed: impl Fn(&SentFragment) -> bool) {

@@ -19,6 +19,11 @@ impl<T: Copy + Eq> TimerTable<T> {
         self.deadlines_ms.extend(deadline_ms.into().map(|deadline_ms| (timer, deadline_ms)));
     }
 
+    /// Sets the deadline of `timer` unless it has one.
+    pub fn set_if_stopped(&mut self, timer: T, deadline_ms: u64) {
+        self.set(timer, self.get(timer).unwrap_or(deadline_ms));
+    }
+
     /// Removes the deadline of `timer`.
     pub fn stop(&mut self, timer: T) {
         self.deadlines_ms.retain(|&(other, _)| other != timer);
@@ -29,9 +34,19 @@ impl<T: Copy + Eq> TimerTable<T> {
         self.deadlines_ms.iter().find(|&&(other, _)| other == timer).map(|&(_, it)| it)
     }
 
-    /// Returns whether `timer` has expired at `now_ms`, and then stops it.
+    /// Returns whether the deadline of `timer` is after `now_ms`.
+    pub fn is_running(&self, timer: T, now_ms: u64) -> bool {
+        self.get(timer).is_some_and(|deadline_ms| now_ms < deadline_ms)
+    }
+
+    /// Returns whether `timer` is set, and `now_ms` has reached its deadline.
+    pub fn has_expired(&self, timer: T, now_ms: u64) -> bool {
+        self.get(timer).is_some_and(|deadline_ms| now_ms >= deadline_ms)
+    }
+
+    /// Like [`Self::has_expired`], and stops an expired timer.
     pub fn take_expired(&mut self, timer: T, now_ms: u64) -> bool {
-        let has_expired = self.get(timer).is_some_and(|deadline_ms| now_ms >= deadline_ms);
+        let has_expired = self.has_expired(timer, now_ms);
         if has_expired {
             self.stop(timer);
         }
@@ -55,6 +70,7 @@ mod tests {
             timers.set(timer, deadline_ms);
         }
         assert_eq!(timers.next_timeout(), Some(20));
+        assert_eq!([19, 20].map(|now_ms| timers.is_running('b', now_ms)), [true, false]);
         assert_eq!(
             [19, 20, 21].map(|now_ms| timers.take_expired('b', now_ms)),
             [false, true, false]

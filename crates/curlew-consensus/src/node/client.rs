@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use commonware_utils::sys_rng;
+use curlew_timers::compute_backoff;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -109,9 +110,9 @@ impl Node {
             };
             let response = self.send_request(peers[peer].clone(), request.clone());
             requests.push(async move { (peer, response.await) });
-            let delay = hedge_delay.saturating_mul(2u32.saturating_pow(requests.len() as u32 - 1));
+            let delay = compute_backoff(hedge_delay, REQUEST_TIMEOUT, requests.len() as u32 - 1);
             // A refusal leads straight to the next peer only in the first pass over them.
-            let mut hedge = std::pin::pin!(tokio::time::sleep(delay.min(REQUEST_TIMEOUT)));
+            let mut hedge = std::pin::pin!(tokio::time::sleep(delay));
             loop {
                 tokio::select! {
                     Some((responder, response)) = requests.next() => {

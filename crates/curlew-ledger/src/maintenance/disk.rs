@@ -15,6 +15,7 @@ use curlew_crypto::THRESHOLD;
 use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, MaintenanceEvent};
+use curlew_timers::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -68,8 +69,9 @@ impl DiskState {
 
     fn delay_after_repair(&mut self, now_ms: u64) {
         let is_repeated = now_ms < self.repair_due_ms + MAX_INTERVAL_MS;
-        let doubled_ms = if is_repeated { 2 * self.repair_interval_ms } else { 0 };
-        self.repair_interval_ms = doubled_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+        let previous_ms = if is_repeated { self.repair_interval_ms } else { 0 };
+        self.repair_interval_ms =
+            Backoff::<MIN_INTERVAL_MS, MAX_INTERVAL_MS>::from_delay_ms(previous_ms).next_delay_ms();
         self.repair_due_ms = now_ms + self.repair_interval_ms;
     }
 }

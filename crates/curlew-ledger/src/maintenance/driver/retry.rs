@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use curlew_messages::maintenance::reshare::CampaignId;
+use curlew_timers::compute_backoff_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::Context;
@@ -22,8 +23,8 @@ impl Backoff {
         if failure_count < self.min_failure_count {
             return 0;
         }
-        let factor = 2u64.saturating_pow(failure_count / self.doubling_period);
-        self.delay_ms.start().saturating_mul(factor).min(*self.delay_ms.end())
+        let (min_ms, max_ms) = self.delay_ms.clone().into_inner();
+        compute_backoff_ms(min_ms, max_ms, failure_count / self.doubling_period)
     }
 }
 

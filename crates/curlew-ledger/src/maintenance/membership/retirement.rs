@@ -7,6 +7,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{
     JobId, MaintenanceEvent, RemainingRows, RetirementWait, TOTALS_START, VaultQuery, VaultReport,
 };
+use curlew_timers::compute_backoff_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::Context;
@@ -15,12 +16,11 @@ use crate::maintenance::reshare::Resharing;
 
 /// The time between two queries. It doubles after each one without an answer, since a scan can be long.
 const QUERY_INTERVAL_MS: u64 = 10_000;
-const MAX_DOUBLING_COUNT: u32 = 6;
 /// The most positions whose history one report has examined.
 const MAX_EXAMINED_COUNT: u64 = 1 << 20;
 
 pub(super) fn compute_query_interval_ms(failure_count: u32) -> u64 {
-    QUERY_INTERVAL_MS << failure_count.min(MAX_DOUBLING_COUNT)
+    compute_backoff_ms(QUERY_INTERVAL_MS, 64 * QUERY_INTERVAL_MS, failure_count)
 }
 
 #[derive(Default, Serialize, Deserialize)]

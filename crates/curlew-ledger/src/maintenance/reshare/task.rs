@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::RepairMode;
+use curlew_timers::compute_backoff_ms;
 use serde::{Deserialize, Serialize};
 
 use super::campaign::Progress;
@@ -154,7 +155,8 @@ impl ReshareTask {
         let is_short = self.is_stalled()
             && self.details.has_suspect
             && !failure_count.is_multiple_of(LONG_ATTEMPT_PERIOD);
-        MIN_RECEIVE_TIMEOUT_MS << if is_short { 0 } else { failure_count.min(2) }
+        let doubling_count = if is_short { 0 } else { failure_count };
+        compute_backoff_ms(MIN_RECEIVE_TIMEOUT_MS, 4 * MIN_RECEIVE_TIMEOUT_MS, doubling_count)
     }
 
     /// Returns the least repair mode of an attempt at the ledger time `now_ms`.
