@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::client::decode_json;
 use crate::failover::Routing;
-use crate::retry::Backoff;
+use crate::retry::Retries;
 use crate::transport::{RequestBody, format_target, parse_integer_header, read_body};
 use crate::{Client, ClientError};
 
@@ -26,7 +26,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<PaymentResult>, ClientError> {
         let body = RequestBody { media_type: XML, bytes: messages.into() };
-        let (mut backoff, mut last_error) = (Backoff::default(), None);
+        let mut retries = Retries::default();
         let attempts = async {
             loop {
                 let error = match self.send_messages(&body, &mut query).await {
@@ -37,13 +37,11 @@ impl Client {
                     Err(error) if error.is_transient() => error,
                     Err(error) => return Err(error),
                 };
-                let delay = backoff.compute_delay(&error);
-                last_error = Some(Box::new(error));
-                tokio::time::sleep(delay).await;
+                retries.wait_after_error(error).await;
             }
         };
         let result = tokio::time::timeout(timeout, attempts).await;
-        result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
+        result.unwrap_or_else(|_| Err(retries.into_timeout_error(timeout)))
     }
 
     /// Like [`Self::check_payments`].

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use crate::ClientError;
 
+/// How long one request waits at the gateway; below the timeout of a request.
+pub(crate) const ATTEMPT_TIMEOUT_MS: u64 = 30_000;
 const MIN_DELAY_MS: u64 = 50;
 const MAX_DELAY_MS: u64 = 2000;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
@@ -24,5 +26,26 @@ impl Backoff {
             _ => delay / 2,
         };
         minimum + minimum.mul_f64(rand::random())
+    }
+}
+
+/// The failures of a request that is repeated until a timeout.
+#[derive(Default)]
+pub(crate) struct Retries {
+    backoff: Backoff,
+    /// The error of the latest attempt, if that failed.
+    pub last_error: Option<Box<ClientError>>,
+}
+
+impl Retries {
+    /// Records `error`, and waits until the next attempt may start.
+    pub async fn wait_after_error(&mut self, error: ClientError) {
+        let delay = self.backoff.compute_delay(&error);
+        self.last_error = Some(Box::new(error));
+        tokio::time::sleep(delay).await;
+    }
+
+    pub fn into_timeout_error(self, timeout: Duration) -> ClientError {
+        ClientError::Timeout { timeout, last_error: self.last_error }
     }
 }

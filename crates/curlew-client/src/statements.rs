@@ -7,12 +7,9 @@ use curlew_api::{
     StatementResult,
 };
 
-use crate::retry::Backoff;
+use crate::retry::{ATTEMPT_TIMEOUT_MS, Retries};
 use crate::transport::{encode_json, format_target};
 use crate::{Client, ClientError};
-
-/// How long one request waits at the gateway; below the timeout of a request.
-const ATTEMPT_TIMEOUT_MS: u64 = 30_000;
 
 impl Client {
     /// Compares up to 1,024 `statements` with the member's audited totals, and submits nothing.
@@ -37,7 +34,7 @@ impl Client {
         statements: &[StatementRecord],
         timeout: Duration,
     ) -> Result<Vec<StatementResult>, ClientError> {
-        let (mut backoff, mut last_error, mut as_of) = (Backoff::default(), None, None);
+        let (mut retries, mut as_of) = (Retries::default(), None);
         let attempts = async {
             loop {
                 match self.send_statements(statements, &mut as_of).await {
@@ -50,19 +47,17 @@ impl Client {
                     Ok(results)
                         if results.iter().any(|result| result.status == PaymentStatus::Pending) =>
                     {
-                        last_error = None;
+                        retries.last_error = None;
                     }
                     Err(error) if error.is_transient() || is_ambiguous(&error) => {
-                        let delay = backoff.compute_delay(&error);
-                        last_error = Some(Box::new(error));
-                        tokio::time::sleep(delay).await;
+                        retries.wait_after_error(error).await;
                     }
                     result => return result,
                 }
             }
         };
         let result = tokio::time::timeout(timeout, attempts).await;
-        result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
+        result.unwrap_or_else(|_| Err(retries.into_timeout_error(timeout)))
     }
 
     /// Sends `statements` once, and first reads `as_of` if it is `None`.

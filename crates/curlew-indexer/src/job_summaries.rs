@@ -47,22 +47,9 @@ pub fn summarize_campaign(
 
 /// Summarizes the deferred repairs of `status` as unfinished campaigns with id 0, then its campaigns.
 pub fn summarize_campaigns(status: &Status, network: &Network) -> Vec<CampaignSummary> {
-    let deferred = status.deferred_repairs.iter().map(|purpose| CampaignStatus {
-        id: CampaignId(0),
-        purpose: purpose.clone(),
-        // The scope is fixed at the start, and an empty one would count as 100% done.
-        position_count: 1,
-        finished_position_count: 0,
-        moved_count: 0,
-        exception_count: 0,
-        stranded_count: 0,
-        unverified_count: 0,
-        failed_tag_count: 0,
-        start_time_ms: status.time_ms,
-        end_time_ms: None,
-        moved_totals_count: 0,
-        stranded_totals_count: 0,
-    });
+    // The scope is fixed at the start, and an empty one would count as 100% done.
+    let deferred = (status.deferred_repairs.iter())
+        .map(|purpose| CampaignStatus::new(CampaignId(0), purpose.clone(), 1, status.time_ms));
     let campaigns = deferred.chain(status.campaigns.iter().cloned());
     campaigns.map(|campaign| summarize_campaign(&campaign, network, status.time_ms)).collect()
 }

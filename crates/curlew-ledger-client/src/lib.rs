@@ -7,13 +7,12 @@
 mod advice_counters;
 mod anonymity_set;
 mod client;
-mod diagnoses;
+mod node_reports;
 mod queries;
 mod segments;
 mod session;
 mod silent_auditors;
 mod status;
-mod versions;
 
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};

@@ -2,18 +2,12 @@
 //! blocks do not show such an outage.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Message;
-use curlew_messages::{NodeId, codec};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 
 use crate::LedgerClient;
-
-/// Each ledger node is asked once, and all at the same time.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl LedgerClient {
     /// Returns the auditors that f + 1 ledger nodes find silent, or `None` if fewer nodes reply.
@@ -22,18 +16,12 @@ impl LedgerClient {
     /// omit one that is down.
     pub async fn fetch_silent_auditors(&self) -> Option<BTreeSet<AuditorId>> {
         let network = self.get_network();
-        let fetch = |node| async move {
-            let request = Message::GetSilentAuditors { request_id: self.allocate_request_id() };
-            let mut query = self.create_query(&[request], REPLY_TIMEOUT, [node].into());
-            let (_, frames) = query.receive_replies().await?;
-            let Ok(Message::SilentAuditors { auditors, .. }) = codec::decode(&frames[0]) else {
-                return None;
-            };
-            Some(auditors)
-        };
-        let queries =
-            FuturesUnordered::from_iter(network.firms().map(NodeId::Ledger).enumerate().map(fetch));
-        let replies = queries.filter_map(std::future::ready).take(network.firm_quorum()).collect();
+        let create_request = |request_id| Message::GetSilentAuditors { request_id };
+        let replies = self.query_all_nodes(create_request, |reply| match reply {
+            Message::SilentAuditors { auditors, .. } => Some(auditors),
+            _ => None,
+        });
+        let replies = replies.map(|(_, auditors)| auditors).take(network.firm_quorum()).collect();
         select_auditors(replies.await, network.max_faulty_firm_count())
     }
 }

@@ -10,11 +10,11 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, ApprovalReceipt, ApprovalRequest, Intent};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::{MemberId, PolicyPart, ReauditRule, SettlementDate};
+use curlew_timers::DAY_MS;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
-const DAY_MS: u64 = 24 * 3_600_000;
 /// How long a command is taken for a repetition of an equal one.
 pub const REPETITION_PERIOD_MS: u64 = 30 * DAY_MS;
 /// The limits of one firm's pending approvals.

@@ -29,7 +29,7 @@ use crate::Instant;
 /// Other daily limits give new verdicts on the same totals, and so one more bit about each. They
 /// therefore change at most this often within [`DAILY_LIMIT_WINDOW_MS`].
 pub const MAX_DAILY_LIMIT_CHANGE_COUNT: usize = 8;
-const DAILY_LIMIT_WINDOW_MS: u64 = 24 * 3_600_000;
+const DAILY_LIMIT_WINDOW_MS: u64 = curlew_timers::DAY_MS;
 
 /// Returns the signed entries by which `firm` uploads the `content` of `policy` after the block at `height`.
 pub fn create_upload_entries(

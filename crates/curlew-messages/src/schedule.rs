@@ -3,11 +3,11 @@
 use std::ops::RangeInclusive;
 
 use curlew_rules::SettlementDate;
+use curlew_timers::DAY_MS;
 use serde::{Deserialize, Serialize};
 
 use crate::wall_time::WallTime;
 
-const DAY_MS: u64 = 24 * 3_600_000;
 /// The shortest interval or retention that the ledger accepts.
 const MIN_DURATION_MS: u64 = 1000;
 

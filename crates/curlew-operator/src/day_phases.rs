@@ -13,9 +13,7 @@ use futures::future::join_all;
 
 use crate::gateways::Gateways;
 use crate::operators::Operators;
-use crate::{Cluster, progress};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{Cluster, POLL_INTERVAL, progress};
 
 /// The longest wait for a gateway that is catching up with the ledger.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);

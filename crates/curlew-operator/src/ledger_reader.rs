@@ -37,15 +37,13 @@ use curlew_node::config::OperatorConfig;
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 use curlew_segments::History;
 
-use crate::progress;
 use crate::session::Session;
+use crate::{POLL_INTERVAL, progress};
 
 /// With more blocks after its segment, the reader asks for a later segment.
 const USUAL_BLOCK_COUNT: u64 = 2 * MAX_SEGMENT_BLOCK_COUNT;
 /// The most blocks that the reader applies in memory.
 const MAX_APPLIED_BLOCK_COUNT: u64 = 64 * MAX_SEGMENT_BLOCK_COUNT;
-/// How long new blocks are awaited before a read is repeated.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new reader waits for the proof of recency before it reads only final facts.
 const RECENCY_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -51,3 +51,6 @@ pub trait Cluster: Sized {
     /// Waits until the cluster's files have the roster `version`.
     fn wait_for_roster(&mut self, version: u32) -> impl Future<Output = anyhow::Result<()>> + Send;
 }
+
+/// How long a command waits before it reads a result again that it is waiting for.
+pub const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);

@@ -9,8 +9,8 @@ use tokio::net::TcpStream;
 
 use crate::error::{ConnectionError, run_with_timeout};
 
-/// Short, because the kernel's own backoff between SYNs delays recovery from a partition.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// It covers one retransmission. Short, because the kernel's own backoff between SYNs delays recovery from a partition.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The dialing state of one peer.
 pub(crate) struct Dialer {

@@ -44,6 +44,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 pub use descriptors::{get_connection_limit, get_handshake_limit};
+pub use dialer::CONNECT_TIMEOUT;
 pub use endpoint::Endpoint;
 pub use error::SendError;
 pub use events::Events;

@@ -1,12 +1,8 @@
 //! The stream of verdicts that a gateway serves, read from the ledger nodes instead.
 
-use std::time::Duration;
-
 use curlew_client::api::{ListingFilter, MAX_PAGE_LENGTH, VerdictPage};
+use curlew_operator::POLL_INTERVAL;
 use curlew_operator::ledger_reader::LedgerReader;
-
-/// How long new blocks are awaited before pending verdicts are read again.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The transactions that a filter selects.
 pub struct LedgerListing {

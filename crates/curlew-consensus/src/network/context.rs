@@ -1,20 +1,18 @@
 //! The runtime context through which the network library dials, accepts and resolves.
 
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Error, Network, Resolver, SinkOf, StreamOf};
 use commonware_utils::sys_rng;
+use curlew_transport::CONNECT_TIMEOUT;
 use rand_core::Rng;
 
 use super::dialing::DialBackoff;
 use super::inactivity::WithTimeout;
 use crate::context::MonotonicContext;
 use crate::hosts::HostAliases;
-
-/// It covers one retransmission. A new attempt is faster than the following ones.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The context of the network, whose clock never pauses.
 pub type NetworkContext = MonotonicContext<Dialer>;

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_disk::write_durably;
@@ -24,14 +23,12 @@ use tracing::warn;
 
 use super::advices::ADVICE_TIMEOUT;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
+use crate::ledger::policies::SCRUB_INTERVAL;
 
 /// Around a change of the policy, advices alternate between two versions.
 const CACHE_CAPACITY: usize = 2;
 /// The delay after the first failed pass. It doubles up to [`SCRUB_INTERVAL`].
 const MIN_RETRY_DELAY_MS: u64 = 1000;
-/// How often every file is checked.
-const SCRUB_INTERVAL_MS: u64 = 3_600_000;
-const SCRUB_INTERVAL: Duration = Duration::from_millis(SCRUB_INTERVAL_MS);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ArchivedPolicy {
@@ -114,7 +111,8 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
     let mut readiness = backend.driver.readiness.clone();
     let (mut unchecked_versions, mut next_version) = (Vec::new(), 1);
     let mut scrub_time = Instant::now() + SCRUB_INTERVAL;
-    let mut backoff = Backoff::<MIN_RETRY_DELAY_MS, SCRUB_INTERVAL_MS>::default();
+    let mut backoff =
+        Backoff::<MIN_RETRY_DELAY_MS, { SCRUB_INTERVAL.as_millis() as u64 }>::default();
     loop {
         let (version, _) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
         if Instant::now() >= scrub_time {

@@ -6,7 +6,7 @@ mod host;
 mod metrics;
 mod observation_metrics;
 mod peers;
-mod policies;
+pub(crate) mod policies;
 mod segments;
 mod time_gate;
 mod upgrade;

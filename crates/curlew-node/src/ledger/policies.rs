@@ -26,7 +26,7 @@ use crate::process::wait_for_tick;
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 /// Every file is checked this often, besides at the start and whenever it is served.
-const SCRUB_INTERVAL: Duration = Duration::from_hours(1);
+pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 struct State {

@@ -13,6 +13,7 @@ use curlew_client::api::{
     VerdictPage, VerdictQuery, Verdicts,
 };
 use curlew_messages::certificate::{Claims, TransactionCertificate};
+use curlew_operator::POLL_INTERVAL;
 use curlew_operator::ledger_reader::LedgerReader;
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt};
@@ -28,7 +29,6 @@ use crate::output::{Format, print_object};
 /// The longest wait for a verdict that is pending.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A ledger node serves 32 requests of one gateway at a time.
 const EXPORT_CONCURRENCY: usize = 16;
 

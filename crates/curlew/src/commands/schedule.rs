@@ -6,13 +6,11 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_messages::genesis::Parameters;
 use curlew_messages::maintenance::{DayWindows, Motion, MoveRate, Setting, Status};
+use curlew_timers::{DAY_MS, MINUTE_MS};
 
 use super::arguments::OperatorArguments;
 use crate::operators::{ConcurrentChange, Operators};
 use crate::output::{Format, print_object};
-
-const MINUTE_MS: u64 = 60_000;
-const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
 
 #[derive(Subcommand)]
 pub enum ScheduleCommand {

@@ -126,21 +126,8 @@ impl Campaign {
             max_holder_count,
             ..Piece::default()
         }));
-        let status = CampaignStatus {
-            id,
-            purpose: Purpose::Request,
-            position_count: untried.iter().map(Piece::count_positions).sum(),
-            finished_position_count: 0,
-            moved_count: 0,
-            exception_count: 0,
-            stranded_count: 0,
-            unverified_count: 0,
-            failed_tag_count: 0,
-            start_time_ms: context.now.time_ms,
-            end_time_ms: None,
-            moved_totals_count: 0,
-            stranded_totals_count: 0,
-        };
+        let position_count = untried.iter().map(Piece::count_positions).sum();
+        let status = CampaignStatus::new(id, Purpose::Request, position_count, context.now.time_ms);
         Self {
             status,
             scope,

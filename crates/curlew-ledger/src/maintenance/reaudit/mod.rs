@@ -16,6 +16,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::JobId;
 use curlew_messages::maintenance::reaudit::{ReauditPost, ReauditStatus, Request, RuleVersion};
 use curlew_rules::ReauditRule as Rule;
+use curlew_timers::DAY_MS;
 use serde::{Deserialize, Serialize};
 
 use self::baselines::Baselines;
@@ -30,7 +31,6 @@ const MAX_RUNNING_JOB_COUNT: usize = 2;
 const MAX_UNFINISHED_COUNT: usize = 16;
 /// The most rule versions that the ledger remembers, unless the rate limits need more.
 const MAX_REAUDIT_COUNT: usize = 64;
-const DAY_MS: u64 = 24 * 3_600_000;
 
 /// Each policy version reveals one more bit about a record, so a rule is re-audited under at
 /// most this many versions in this many days of ledger time.

@@ -138,21 +138,8 @@ impl Campaign {
             _ => MAX_SPACING as usize,
         };
         let spacing = (spacing as u64).max(1000);
-        let status = CampaignStatus {
-            id,
-            purpose,
-            position_count: untried.iter().map(ReshareTask::len).sum(),
-            finished_position_count: 0,
-            moved_count: 0,
-            exception_count: 0,
-            stranded_count: 0,
-            unverified_count: 0,
-            failed_tag_count: 0,
-            start_time_ms: context.now.time_ms,
-            end_time_ms: None,
-            moved_totals_count: 0,
-            stranded_totals_count: 0,
-        };
+        let position_count = untried.iter().map(ReshareTask::len).sum();
+        let status = CampaignStatus::new(id, purpose, position_count, context.now.time_ms);
         let (start_height, retries) = (context.now.height, Vec::new());
         Self {
             status,

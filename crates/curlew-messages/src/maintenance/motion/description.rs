@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_rules::SettlementDate;
+use curlew_timers::{DAY_MS, MINUTE_MS};
 use itertools::Itertools;
 
 use super::Motion;
@@ -16,8 +17,6 @@ use crate::{FirmId, Network, NodeId};
 
 /// Bounds a status, since one firm can propose motions as large as an entry.
 const MAX_DESCRIPTION_BYTES: usize = 2000;
-const MINUTE_MS: u64 = 60_000;
-const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
 
 impl Motion {
     /// Returns the motion in words. Names and addresses in it are a firm's untrusted text.

@@ -65,6 +65,25 @@ pub struct CampaignStatus {
 }
 
 impl CampaignStatus {
+    /// Returns the status of a campaign that has done nothing yet.
+    pub fn new(id: CampaignId, purpose: Purpose, position_count: u64, start_time_ms: u64) -> Self {
+        Self {
+            id,
+            purpose,
+            position_count,
+            finished_position_count: 0,
+            moved_count: 0,
+            exception_count: 0,
+            stranded_count: 0,
+            unverified_count: 0,
+            failed_tag_count: 0,
+            start_time_ms,
+            end_time_ms: None,
+            moved_totals_count: 0,
+            stranded_totals_count: 0,
+        }
+    }
+
     /// Returns `moved_count` without the rows of totals.
     pub fn count_moved_transactions(&self) -> u64 {
         self.moved_count.saturating_sub(self.moved_totals_count)

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use curlew_client::Client;
 use curlew_client::api::{Transaction, VerdictPage, VerdictQuery, Verdicts};
+use curlew_operator::POLL_INTERVAL;
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_operator::ledger_reader::LedgerReader;
 
@@ -16,7 +17,6 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a transaction is held back before it is listed as pending. Its sender learns the
 /// verdict from the auditors, slightly before the ledger records it for everyone else.
 pub const PENDING_DELAY: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves the pages of a [`Listing`].
 pub trait PageSource {
