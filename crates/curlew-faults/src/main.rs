@@ -13,11 +13,12 @@ use curlew_client::{Client, ClientConfig};
 use curlew_devnet::cluster::{LocalCluster, Role, Topology};
 use curlew_faults::phases::{Phase, PhaseFigures};
 use curlew_faults::readings::take_reading;
-use curlew_faults::recorder::Recording;
+use curlew_faults::recorder::{LoadOptions, Recording};
 use curlew_faults::records::RecordReader;
 use curlew_faults::run::{RunOptions, run_scenarios};
 use curlew_faults::scenarios::Scenario;
 use curlew_operator::process::{raise_open_file_limit, run_node, wait_for_signal};
+use curlew_rules::SizeClass;
 
 /// Checks Curlew's promises on a real cluster
 #[derive(Parser)]
@@ -105,8 +106,26 @@ struct RecordArguments {
     /// Seconds in each row of figures
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     interval: u64,
+    /// The number of parties that each payment names: 2, 6, 8, 12, 24 or 48
+    #[arg(long, value_name = "KEYS", default_value = "2", value_parser = parse_size_class)]
+    screening_keys: SizeClass,
+    /// The fraction of the payments that their senders try to void, after up to 20 s
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    void_fraction: f64,
+    /// After the load, wait for the firms' `curlew day close`, file statements, and wait for all
+    /// repairs. It needs a client of every member, and a network without other payments
+    #[arg(long)]
+    complete_day: bool,
     #[command(flatten)]
     load: LoadArguments,
+}
+
+fn parse_size_class(text: &str) -> anyhow::Result<SizeClass> {
+    Ok(text.parse::<usize>()?.try_into()?)
+}
+
+fn parse_fraction(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=1.0).contains(it)).ok_or("expected a number from 0 to 1")
 }
 
 /// Parses the arguments `ROLE run --config FILE`.
@@ -192,20 +211,41 @@ async fn run_selections(arguments: RunArguments) -> anyhow::Result<bool> {
     Ok(failed_selections.is_empty())
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main]
 async fn record_history(arguments: RecordArguments) -> anyhow::Result<bool> {
-    let RecordArguments { config_files, output, duration, interval, load } = arguments;
+    let RecordArguments { config_files, output, duration, interval, load, .. } = arguments;
     let file = File::create(&output).with_context(|| output.display().to_string())?;
     let clients = config_files.iter().map(|path| Client::new(&ClientConfig::load(path)?));
     let clients = clients.collect::<Result<_, _>>()?;
-    let recording = Recording::start(clients, Vec::new(), load.rate.into(), load.seed).await?;
-    let start_ms = recording.recorder().now_ms();
+    let options = LoadOptions {
+        rate: load.rate.into(),
+        seed: load.seed,
+        size_class: arguments.screening_keys,
+        void_fraction: arguments.void_fraction,
+    };
+    let mut recording = Recording::start(clients, Vec::new(), options).await?;
+    if arguments.complete_day {
+        recording.follow_maintenance();
+    }
+    let recorder = recording.recorder().clone();
+    let start_ms = recorder.now_ms();
     if let Ok(result) = tokio::time::timeout(Duration::from_secs(duration), wait_for_signal()).await
     {
         result?;
     }
-    let end_ms = recording.recorder().now_ms();
-    let history = recording.finish().await;
+    let end_ms = recorder.now_ms();
+    recording.stop_load().await;
+    let add_failure = |error| recorder.add_failure(format!("{error:#}"));
+    if arguments.complete_day {
+        eprintln!("waiting for `curlew day close {}`", recorder.settlement_date());
+        recorder.complete_day().await.unwrap_or_else(add_failure);
+        eprintln!("waiting for the repairs");
+        recorder.wait_for_repairs().await.unwrap_or_else(add_failure);
+    }
+    eprintln!("reading {} payments back", recorder.count_payments());
+    let (lookups, ()) = tokio::join!(recorder.look_up_all_payments(), recorder.read_back(None));
+    lookups.unwrap_or_else(add_failure);
+    let history = recording.abort();
     curlew_history::write_records(&history.records, BufWriter::new(file))?;
     println!("{}", PhaseFigures::HEADER);
     for time_ms in (start_ms..end_ms).step_by(interval as usize * 1000) {

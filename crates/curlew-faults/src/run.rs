@@ -12,10 +12,11 @@ use curlew_devnet::cluster::monitoring::fetch_metrics;
 use curlew_devnet::cluster::{LocalCluster, Role, Topology};
 use curlew_history::{check_history, write_records};
 use curlew_operator::policy::PolicyUpdate;
+use curlew_rules::SizeClass;
 
 use crate::operator::CommandLine;
 use crate::phases::{Phase, PhaseFigures};
-use crate::recorder::{History, Progress, Recording};
+use crate::recorder::{History, LoadOptions, Progress, Recording};
 use crate::scenarios::{BASELINE_DURATION, Scenario};
 use crate::secrets::scan_directory;
 use crate::stores::{check_holders, check_stored_records};
@@ -122,7 +123,9 @@ pub async fn run_scenarios(
     let has_cheater = scenarios.iter().any(Scenario::has_cheater);
     let cheaters =
         Vec::from_iter(has_cheater.then(|| cluster.members().names()[CHEATER_INDEX].clone()));
-    let recording = Recording::start(clients, cheaters, options.rate, options.seed).await?;
+    let (rate, seed) = (options.rate, options.seed);
+    let load = LoadOptions { rate, seed, size_class: SizeClass::Two, void_fraction: 0.0 };
+    let recording = Recording::start(clients, cheaters, load).await?;
     testbed = Testbed::new(cluster, recording.recorder().clone(), options)?;
     previous.inspect(|&it| testbed.command_line.executable.clone_from(it));
     let result = inject_faults(&mut testbed, scenarios).await;

@@ -47,6 +47,7 @@ impl Interval {
 pub(crate) struct PaymentHistory<'a> {
     pub submissions: Vec<(Interval, &'a PaymentRecord)>,
     pub states: Vec<(Interval, Option<PaymentState>)>,
+    pub has_void_request: bool,
     pub void_results: Vec<PaymentState>,
 }
 
@@ -222,6 +223,9 @@ impl<'a> Facts<'a> {
                     self.add_finality(member, position, state.get_finality());
                 }
             }
+            Event::VoidRequest { member, payment_id } => {
+                self.payments.entry((member, payment_id)).or_default().has_void_request = true;
+            }
             Event::Void { member, payment_id, state } => {
                 self.payments.entry((member, payment_id)).or_default().void_results.push(*state);
                 if let Some(position) = state.get_position() {
@@ -264,12 +268,16 @@ impl<'a> Facts<'a> {
                 let is_accepted = *status == PaymentStatus::Accepted;
                 self.accepted_statements.extend(is_accepted.then_some((&**record, *revision)));
             }
-            Event::DayReport { gateway, .. } | Event::DailyVerdicts { gateway, .. }
+            Event::DayReport { gateway, .. }
+            | Event::DailyVerdicts { gateway, .. }
+            | Event::DayTotals { member: gateway, .. }
                 if self.is_byzantine(gateway) => {}
             Event::DailyCertificate(_)
             | Event::DayClose(_)
             | Event::DayReport { .. }
             | Event::DailyVerdicts { .. }
+            | Event::DayTotals { .. }
+            | Event::Holders(_)
             | Event::Reaudit { .. }
             | Event::ReauditCertificate(_)
             | Event::UnchangedRecords

@@ -13,6 +13,7 @@ mod reaudits;
 mod record;
 mod repairs;
 mod timeliness;
+mod totals;
 mod verdicts;
 mod voids;
 
@@ -34,6 +35,8 @@ pub enum Promise {
     CorrectVerdicts,
     /// A daily verdict equals the plaintext evaluation, and a final one covers its whole date.
     CorrectDailyVerdicts,
+    /// A member's totals are the sums of the accepted payments that are not voided.
+    CorrectTotals,
     /// A re-audit verdict equals the plaintext evaluation, and a finished range omits no payment.
     CorrectReaudits,
     /// All gateways, listings and certificates agree on each subject, rule and version, and no
@@ -45,7 +48,8 @@ pub enum Promise {
     AcceptedOnce,
     /// A refused payment is not accepted unless it is submitted again.
     RefusalIsFinal,
-    /// No payment is both voided and final, and a voided id is never accepted afterwards.
+    /// No payment is both voided and final, a voided id is never accepted afterwards, and only a
+    /// request or a `fail` voids a payment.
     OneFinality,
     /// A listing is in ledger order and omits no accepted transaction, and a stream's cursor passes
     /// none before its verdict.
@@ -58,9 +62,12 @@ pub enum Promise {
     TimelyExposure,
     /// A payment that is first submitted after its date was closed is never accepted.
     LatePaymentsRefused,
+    /// A transaction has 6 holders, less one for each firm that has lost a disk or lied.
+    DurableHolders,
     /// Once repairs have finished, every transaction has 7 holders.
     RestoredHolders,
-    /// Listings and certificates state the currency and the settlement date of the payment.
+    /// Listings and certificates state the currency and the settlement date of the payment, and
+    /// one time for each position.
     CorrectTerms,
     /// A valid advice gets receipts under exactly one idempotency key.
     AdviceAcceptedOnce,
@@ -106,6 +113,8 @@ pub struct Report {
     pub advice_count: usize,
     /// Daily verdicts compared with the plaintext evaluation.
     pub daily_verdict_count: usize,
+    /// Rows of members' totals compared with the plaintext sums.
+    pub total_count: usize,
     /// Re-audit verdicts compared with the plaintext evaluation.
     pub reaudit_verdict_count: usize,
 }
@@ -115,15 +124,19 @@ impl fmt::Display for Report {
         write!(
             formatter,
             "{} violations in {} payments, {} transactions, {} evaluated verdicts, {} refusals, {} \
-             listings, {} certificates, {} advices, {} daily verdicts and {} re-audit verdicts",
+             voided payments, {} voided ids without a payment, {} listings, {} certificates, {} \
+             advices, {} totals, {} daily verdicts and {} re-audit verdicts",
             self.violations.len(),
             self.payment_count,
             self.transaction_count,
             self.evaluated_count,
             self.refused_count,
+            self.voided_count,
+            self.ended_id_count,
             self.listing_count,
             self.certificate_count,
             self.advice_count,
+            self.total_count,
             self.daily_verdict_count,
             self.reaudit_verdict_count,
         )
@@ -146,6 +159,7 @@ pub fn check_history(records: &[Record]) -> Result<Report, HistoryError> {
     let mut report = Report::default();
     payments::check_states(&facts, &mut report);
     voids::check_finality(&facts, &mut report);
+    voids::check_causes(&facts, &mut report);
     payments::check_unclaimed_transactions(&facts, &mut report);
     verdicts::check_agreement(&facts, &mut report);
     verdicts::check_outcomes(&facts, &mut report);
@@ -153,10 +167,13 @@ pub fn check_history(records: &[Record]) -> Result<Report, HistoryError> {
     let payments = facts.list_accepted_payments();
     let counted = facts.remove_voided_payments(payments.clone());
     days::check_daily_verdicts(&facts, &counted, &mut report);
+    totals::check_totals(&facts, &counted, &mut report);
     days::check_late_submissions(&facts, &mut report);
     days::check_exposure_deadlines(&facts, &counted, &mut report);
     reaudits::check_reaudits(&facts, &payments, &mut report);
     repairs::check_holder_counts(&facts, &mut report);
+    repairs::check_minimum_holders(&facts, &mut report);
+    listings::check_times(&facts, &mut report);
     listings::check_listings(&facts, &mut report);
     listings::check_streams(&facts, &mut report);
     payments::check_positions(&facts, &mut report);

@@ -1,5 +1,6 @@
 //! Checks the order and completeness of listings and streams.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use crate::facts::{Facts, Listing};
@@ -44,5 +45,17 @@ pub(crate) fn check_streams(facts: &Facts<'_>, report: &mut Report) {
             time.end_ms
         );
         report.add_violation(Promise::CompleteListings, description);
+    }
+}
+
+/// Checks that all pages state the same time for a position.
+pub(crate) fn check_times(facts: &Facts<'_>, report: &mut Report) {
+    let mut times = HashMap::new();
+    for transaction in facts.listings.iter().flat_map(|listing| &listing.page.transactions) {
+        let (position, Some(time)) = (transaction.position, transaction.time) else { continue };
+        if let Some(other) = times.insert(position, time).filter(|&other| other != time) {
+            let description = format!("position {position} has the times {other:?} and {time:?}");
+            report.add_violation(Promise::CorrectTerms, description);
+        }
     }
 }

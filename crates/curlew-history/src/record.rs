@@ -1,10 +1,12 @@
 //! The records of a history, and their form as JSON lines.
 
+use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
 use std::ops::Range;
+use std::thread;
 
 use curlew_api::{
-    AdviceReceipt, DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus,
+    AdviceReceipt, DailyVerdicts, DayReport, DayTotals, HolderCounts, PaymentState, PaymentStatus,
     ProblemKind, Transaction, VerdictPage,
 };
 use curlew_messages::certificate::{DailyCertificate, ReauditCertificate, TransactionCertificate};
@@ -12,6 +14,9 @@ use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_messages::maintenance::reaudit::Rule;
 use curlew_rules::{PaymentRecord, SettlementDate, StatementRecord};
 use serde::{Deserialize, Serialize};
+
+/// The lines that one thread parses.
+const CHUNK_LINE_COUNT: usize = 4096;
 
 /// One line of a history. All times are milliseconds on one clock with any origin.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,6 +66,13 @@ pub enum Event {
         payment_id: String,
         /// `None` if the gateway does not know the payment.
         state: Option<PaymentState>,
+    },
+    /// A void that was sent to its member's gateway. A history that has one must have all.
+    VoidRequest {
+        /// The sending member.
+        member: String,
+        /// The payment.
+        payment_id: String,
     },
     /// The result of a void. Its verdicts may be outdated.
     Void {
@@ -127,6 +139,13 @@ pub enum Event {
         /// The response.
         report: DayReport,
     },
+    /// A member's audited totals of a day.
+    DayTotals {
+        /// The member whose gateway answered.
+        member: String,
+        /// The response.
+        totals: DayTotals,
+    },
     /// Some daily verdicts, from a page of intraday verdicts or from a filtered report.
     DailyVerdicts {
         /// The member whose gateway answered.
@@ -149,6 +168,8 @@ pub enum Event {
     },
     /// A re-audit certificate.
     ReauditCertificate(Box<ReauditCertificate>),
+    /// The holder counts at any time. An auditor that is declared lost needs a [`Fault::DiskLoss`].
+    Holders(HolderCounts),
     /// The holder counts at a time when the network reported that no repair is left.
     HoldersAfterRepair(HolderCounts),
     /// The recorder has compared the shares of all generations, and no resharing changed a record.
@@ -209,7 +230,35 @@ pub fn write_records(records: &[Record], mut output: impl Write) -> io::Result<(
     output.flush()
 }
 
-/// Reads the output of [`write_records`]. An error names the line and column.
-pub fn read_records(input: impl BufRead) -> serde_json::Result<Vec<Record>> {
-    serde_json::Deserializer::from_reader(input).into_iter().collect()
+/// Reads the output of [`write_records`] on all cores. An error names the line.
+pub fn read_records(input: impl BufRead) -> io::Result<Vec<Record>> {
+    let thread_count = thread::available_parallelism()?.get();
+    let (mut lines, mut records) = ((1..).zip(input.lines()), Vec::new());
+    let mut parsers = VecDeque::new();
+    loop {
+        let chunk = Vec::from_iter(lines.by_ref().take(CHUNK_LINE_COUNT));
+        if !chunk.is_empty() {
+            parsers.push_back(thread::spawn(|| parse_lines(chunk)));
+            if parsers.len() < thread_count {
+                continue;
+            }
+        }
+        let Some(parser) = parsers.pop_front() else { return Ok(records) };
+        records.extend(parser.join().expect("the parser does not panic")?);
+    }
+}
+
+fn parse_lines(lines: Vec<(u64, io::Result<String>)>) -> io::Result<Vec<Record>> {
+    let mut records = Vec::with_capacity(lines.len());
+    for (number, line) in lines {
+        for record in serde_json::Deserializer::from_str(&line?).into_iter() {
+            let mut record: Record =
+                record.map_err(|it| io::Error::other(format!("input line {number}: {it}")))?;
+            if let Event::Listing { page, .. } = &mut record.event {
+                page.transactions.shrink_to_fit();
+            }
+            records.push(record);
+        }
+    }
+    Ok(records)
 }

@@ -1,7 +1,7 @@
-//! Checks the holder counts that follow a repair.
+//! Checks the holder counts during faults and after a repair.
 
 use crate::facts::Facts;
-use crate::{Event, PROMISED_COMMITTEE_SIZE, Promise, Report};
+use crate::{Event, Fault, PROMISED_COMMITTEE_SIZE, PROMISED_HOLDER_COUNT, Promise, Report};
 
 pub(crate) fn check_holder_counts(facts: &Facts<'_>, report: &mut Report) {
     for &(time, event) in &facts.maintenance_events {
@@ -18,6 +18,28 @@ pub(crate) fn check_holder_counts(facts: &Facts<'_>, report: &mut Report) {
                 time.start_ms
             );
             report.add_violation(Promise::RestoredHolders, description);
+        }
+    }
+}
+
+/// Checks that only a lost disk or a liar takes a transaction below its holders at acceptance.
+pub(crate) fn check_minimum_holders(facts: &Facts<'_>, report: &mut Report) {
+    for &(time, event) in &facts.maintenance_events {
+        let Event::Holders(counts) = event else { continue };
+        let lost_count = facts.count_firms(|name| {
+            facts.faults.iter().any(|&(fault_time, fault)| {
+                matches!(fault, Fault::DiskLoss(node) | Fault::Byzantine(node) if node == name)
+                    && !time.precedes(fault_time)
+            })
+        });
+        let expected = PROMISED_HOLDER_COUNT.saturating_sub(lost_count);
+        let counts = &counts.transactions_by_live_holder_count;
+        if counts.range(..expected as u8).any(|(_, &transaction_count)| transaction_count > 0) {
+            let description = format!(
+                "holder counts at {} ms are {counts:?}, expected at least {expected} holders",
+                time.start_ms
+            );
+            report.add_violation(Promise::DurableHolders, description);
         }
     }
 }

@@ -2,11 +2,18 @@
 
 use std::sync::LazyLock;
 
-use curlew_api::{AdviceReceipt, DayStatus, PaymentState, ProblemKind, Transaction, Verdicts};
+use curlew_api::{
+    AdviceReceipt, AuditedTotal, DayStatus, DayTotals, Finality, HolderCounts, MarkedSender,
+    PaymentState, ProblemKind, RefusalReason, Transaction, VerdictPage, Verdicts,
+};
 use curlew_history::Promise::{self, *};
 use curlew_history::{AdvicePresentation, Event, Fault, Record, check_history};
 use curlew_messages::certificate::Claims;
+use curlew_rules::{Outcome, PaymentRecord};
 use curlew_sim::run_seed;
+
+const UNUSED_POSITION: u64 = 1 << 40;
+const UNUSED_DATE: &str = "2001-02-03";
 
 /// This seed has a day close, a re-audit and a finished repair.
 static HISTORY: LazyLock<Vec<Record>> = LazyLock::new(|| {
@@ -307,5 +314,137 @@ fn certificate_with_too_few_firms_or_holders_is_detected() {
             *certificate = serde_json::from_value(document).unwrap();
         }
         assert!(check_with_events(ValidCertificates, [event])[0].ends_with(expected));
+    }
+}
+
+#[test]
+fn changed_time_in_a_listing_is_detected() {
+    for (later_time, expected_count) in [("2027-01-08T10:00:00Z", 0), ("2027-01-08T10:00:01Z", 1)] {
+        let events = ["2027-01-08T10:00:00Z", later_time].map(|time| {
+            let time = serde_json::from_value(time.into()).unwrap();
+            let transaction = Transaction { position: UNUSED_POSITION, time, ..find_transaction() };
+            let page = VerdictPage { transactions: vec![transaction], next: UNUSED_POSITION + 1 };
+            Event::Listing { gateway: "reader".into(), from: UNUSED_POSITION, page }
+        });
+        assert_eq!(check_with_events(CorrectTerms, events).len(), expected_count);
+    }
+}
+
+#[test]
+fn holder_count_below_the_recorded_losses_is_detected() {
+    let create_record = |start_ms, event| Record { start_ms, end_ms: start_ms, event };
+    let genesis = HISTORY.iter().find(|it| matches!(it.event, Event::Genesis(_))).unwrap();
+    for (holder_count, loss_ms, is_violation) in
+        [(6, 30, false), (5, 30, true), (5, 10, false), (4, 10, true)]
+    {
+        let counts = HolderCounts { transactions_by_live_holder_count: [(holder_count, 1)].into() };
+        let loss = create_record(loss_ms, Event::Fault(Fault::DiskLoss(get_first_auditor_name())));
+        let records = [genesis.clone(), loss, create_record(20, Event::Holders(counts))];
+        let violations = check_history(&records).unwrap().violations;
+        assert_eq!(violations.iter().any(|it| it.promise == DurableHolders), is_violation);
+    }
+}
+
+/// Returns the submission of a payment of 1 EUR from m01 to m02, on a date without another one.
+fn create_submission() -> Event {
+    Event::Submission(Box::new(PaymentRecord {
+        payment_id: "added".into(),
+        member: "m01".into(),
+        counterparty: "m02".into(),
+        debtor: "DEBTOR".into(),
+        creditor: "CREDITOR".into(),
+        amount: "1.00".into(),
+        currency: "EUR".into(),
+        settlement_date: UNUSED_DATE.into(),
+        ..PaymentRecord::default()
+    }))
+}
+
+/// Returns a state of the payment of [`create_submission`].
+fn create_state(state: PaymentState) -> Event {
+    Event::State { member: "m01".into(), payment_id: "added".into(), state: Some(state) }
+}
+
+fn create_acceptance(outcome: Outcome, finality: Finality) -> Event {
+    let (position, outcome) = (UNUSED_POSITION, Some(outcome));
+    create_state(PaymentState::Accepted { position, policy_version: 1, outcome, finality })
+}
+
+/// Returns the number of violations of `promise` in a history of only the genesis and `events`.
+fn count_violations(promise: Promise, events: &[&Event]) -> usize {
+    let genesis = HISTORY.iter().map(|it| &it.event).find(|it| matches!(it, Event::Genesis(_)));
+    let events = genesis.iter().chain(events).zip(0..);
+    let records = events.map(|(&event, time_ms)| Record {
+        start_ms: time_ms,
+        end_ms: time_ms,
+        event: event.clone(),
+    });
+    let violations = check_history(&Vec::from_iter(records)).unwrap().violations;
+    violations.iter().filter(|it| it.promise == promise).count()
+}
+
+#[test]
+fn wrong_or_missing_total_is_detected() {
+    let currency = "EUR".parse().unwrap();
+    for (member, amounts, finality, is_written_off, expected_count) in [
+        ("m01", Some(["1.00", "0.00"]), Finality::Final, false, 0),
+        ("m02", Some(["0.00", "1.00"]), Finality::Final, false, 0),
+        ("m01", Some(["0.00", "0.00"]), Finality::Voided, false, 0),
+        ("m02", Some(["0.00", "0.00"]), Finality::Final, true, 0),
+        ("m01", Some(["1.01", "0.00"]), Finality::Final, false, 1),
+        ("m02", Some(["1.00", "0.00"]), Finality::Final, false, 1),
+        ("m01", Some(["1.00", "0.00"]), Finality::Voided, false, 1),
+        ("m02", None, Finality::Final, false, 1),
+    ] {
+        let counterparty = if member == "m01" { "m02" } else { "m01" }.into();
+        let row = amounts.map(|[sent, received]| AuditedTotal {
+            counterparty,
+            currency,
+            sent: sent.into(),
+            received: received.into(),
+        });
+        let mark = is_written_off.then(|| MarkedSender { member: "m01".into(), currency });
+        let totals = DayTotals {
+            settlement_date: UNUSED_DATE.parse().unwrap(),
+            totals: Vec::from_iter(row),
+            unauthenticated: Vec::new(),
+            written_off: Vec::from_iter(mark),
+        };
+        let totals = Event::DayTotals { member: member.into(), totals };
+        let events = [&create_submission(), &create_acceptance(Outcome::PASS, finality), &totals];
+        assert_eq!(
+            count_violations(CorrectTotals, &events),
+            expected_count,
+            "{member} {amounts:?}"
+        );
+    }
+}
+
+#[test]
+fn void_with_two_results_or_without_a_cause_is_detected() {
+    let create_request = |payment_id: &str| Event::VoidRequest {
+        member: "m01".into(),
+        payment_id: payment_id.into(),
+    };
+    let (request, other_request) = (&create_request("added"), &create_request("other"));
+    let [voidable, voided, finalized] = &[Finality::Voidable, Finality::Voided, Finality::Final]
+        .map(|finality| create_acceptance(Outcome::PASS, finality));
+    let fail = Outcome::WellFormed { counterparty_limit: true, sanctions: false };
+    let voided_fail = &create_acceptance(fail, Finality::Voided);
+    let ended = &create_state(PaymentState::Refused(RefusalReason::Voided));
+    for (index, (events, expected_count)) in [
+        (&[request, voidable, voided][..], 0),
+        (&[request, voidable, finalized], 0),
+        (&[request, ended], 0),
+        (&[other_request, voided_fail], 0),
+        (&[request, voided, finalized], 1),
+        (&[request, ended, finalized], 1),
+        (&[other_request, voided], 1),
+        (&[other_request, ended], 1),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        assert_eq!(count_violations(OneFinality, events), expected_count, "case {index}");
     }
 }

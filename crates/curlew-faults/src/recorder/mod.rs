@@ -1,8 +1,10 @@
 //! Applies load to gateways through the public API and records every request and response.
 
 mod advices;
+mod days;
 mod load;
 mod readers;
+mod voids;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -15,7 +17,8 @@ use curlew_client::api::{PaymentRecord, PaymentState};
 use curlew_devnet::workload::{Workload, WorkloadOptions, get_current_date};
 use curlew_history::{Event, Record, VERDICT_TIMEOUT_MS};
 use curlew_messages::genesis::Genesis;
-use curlew_rules::SizeClass;
+use curlew_rules::{SettlementDate, SizeClass};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -39,6 +42,19 @@ pub struct Progress {
     pub finished_ms: Option<u64>,
 }
 
+/// The load of a [`Recording`].
+#[derive(Clone, Copy, Debug)]
+pub struct LoadOptions {
+    /// Payments per second.
+    pub rate: f64,
+    /// Determines the payments, apart from their ids.
+    pub seed: u64,
+    /// The number of screening keys of each payment.
+    pub size_class: SizeClass,
+    /// The fraction of the payments that their senders try to void.
+    pub void_fraction: f64,
+}
+
 /// The clients, the workload and the history so far.
 pub struct Recorder {
     clients: Vec<Client>,
@@ -48,6 +64,8 @@ pub struct Recorder {
     sender_workload: Workload,
     /// Indexed like `clients`.
     workloads: Vec<Workload>,
+    /// The date of the workload.
+    settlement_date: SettlementDate,
     /// The end of the listing before the first submission.
     first_position: u64,
     start: (Instant, u64),
@@ -62,6 +80,8 @@ pub struct Recorder {
 pub struct Recording {
     recorder: Arc<Recorder>,
     load: JoinSet<()>,
+    /// The task finishes its voids once the sender is dropped.
+    voids: Option<(oneshot::Sender<()>, JoinSet<()>)>,
     readers: JoinSet<()>,
 }
 
@@ -76,24 +96,27 @@ pub struct History {
 }
 
 impl Recording {
-    /// Starts `rate` payments per second through `clients`, which belong to distinct members and
+    /// Starts the load of `options` through `clients`, which belong to distinct members and
     /// are those members' only clients. Whoever changes the policy must record it.
     pub async fn start(
         clients: Vec<Client>,
         cheaters: Vec<String>,
-        rate: f64,
-        seed: u64,
+        options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let recorder = Arc::new(Recorder::connect(clients, cheaters, seed).await?);
+        let LoadOptions { rate, seed, void_fraction, .. } = options;
+        let recorder = Arc::new(Recorder::connect(clients, cheaters, options).await?);
         let (mut load, mut readers) = (JoinSet::new(), JoinSet::new());
         load.spawn(recorder.clone().apply_load(rate));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let mut voids = JoinSet::new();
+        voids.spawn(recorder.clone().void_payments(void_fraction, seed, stop_receiver));
         readers.spawn(recorder.clone().sample_payments(seed));
         readers.spawn(recorder.clone().exchange_advices());
         for client in recorder.list_readers() {
             readers.spawn(recorder.clone().follow_listing(client.clone()));
             readers.spawn(recorder.clone().follow_stream(client.clone()));
         }
-        Ok(Self { recorder, load, readers })
+        Ok(Self { recorder, load, voids: Some((stop_sender, voids)), readers })
     }
 
     /// The recorder, for further requests and for fault records.
@@ -101,10 +124,26 @@ impl Recording {
         &self.recorder
     }
 
+    /// Also reads the day's report and the holder counts periodically.
+    pub fn follow_maintenance(&mut self) {
+        self.readers.spawn(self.recorder.clone().follow_maintenance());
+    }
+
     /// Stops the load, waits for the outstanding payments, and reads everything back. Every fault
     /// must have ended.
     pub async fn finish(mut self) -> History {
+        self.stop_load().await;
+        self.recorder.read_back(None).await;
+        self.abort()
+    }
+
+    /// Stops the load, and waits for the outstanding payments and voids.
+    pub async fn stop_load(&mut self) {
         self.load.shutdown().await;
+        if let Some((stop_sender, voids)) = self.voids.take() {
+            drop(stop_sender);
+            voids.join_all().await;
+        }
         let recorder = &self.recorder;
         let indices = 0..recorder.count_payments();
         let unfinished_count = recorder.wait_for_payments(indices, is_finished).await;
@@ -114,8 +153,6 @@ impl Recording {
                  the load stopped"
             ));
         }
-        recorder.read_back(None).await;
-        self.abort()
     }
 
     /// Returns the history so far.
@@ -123,7 +160,7 @@ impl Recording {
         self.readers.abort_all();
         let recorder = &self.recorder;
         History {
-            records: recorder.list_records(),
+            records: std::mem::take(&mut lock(&recorder.records)),
             payments: recorder.list_all_payments(),
             failures: lock(&recorder.failures).clone(),
         }
@@ -134,7 +171,7 @@ impl Recorder {
     async fn connect(
         clients: Vec<Client>,
         cheaters: Vec<String>,
-        seed: u64,
+        LoadOptions { seed, size_class, .. }: LoadOptions,
     ) -> anyhow::Result<Self> {
         let reader = clients.first().context("a recording needs at least one client")?;
         let genesis: Genesis = reader.get_genesis().await?;
@@ -142,12 +179,13 @@ impl Recorder {
         let (version, policy) = reader.get_policy().await?;
         let policy = Arc::new(policy);
         let start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let settlement_date = get_current_date()?;
         let create_workload = |sender| {
             let options = WorkloadOptions {
                 seed,
                 id_prefix: format!("{start_ms:x}-"),
-                settlement_date: get_current_date()?,
-                size_class: SizeClass::Two,
+                settlement_date,
+                size_class,
                 sender,
             };
             Workload::new(members.clone(), policy.clone(), options)
@@ -160,6 +198,7 @@ impl Recorder {
             start: (Instant::now(), start_ms),
             sender_workload: create_workload(None)?,
             workloads: workloads.collect::<anyhow::Result<_>>()?,
+            settlement_date,
             first_position: curlew_devnet::bench::find_listing_end(reader).await?,
             is_paused: AtomicBool::new(false),
             clients,
@@ -193,7 +232,10 @@ impl Recorder {
 
     /// Ends the record at `index`.
     pub fn close_record(&self, index: usize) {
-        lock(&self.records)[index].end_ms = self.now_ms();
+        // A submission can outlast `Recording::abort`, which takes the records.
+        if let Some(record) = lock(&self.records).get_mut(index) {
+            record.end_ms = self.now_ms();
+        }
     }
 
     /// Returns the history so far.
@@ -263,7 +305,8 @@ impl Recorder {
         usize::from(self.sender_workload.get_sender(index as u64).0) % self.clients.len()
     }
 
-    fn add_failure(&self, description: String) {
+    /// Adds `description` to [`History::failures`].
+    pub fn add_failure(&self, description: String) {
         lock(&self.failures).push(description);
     }
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use curlew_client::api::{VerdictPage, VerdictQuery, VerdictStreamQuery};
+use anyhow::{Context, bail, ensure};
+use curlew_client::api::{ProblemKind, VerdictPage, VerdictQuery, VerdictStreamQuery};
 use curlew_client::{Client, ClientError};
 use curlew_history::Event;
 use curlew_messages::certificate::{Claims, TransactionCertificate};
@@ -28,6 +28,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_LOOKUP_COUNT: usize = 10_000;
 const MAX_RESUBMISSION_COUNT: usize = 100;
 const CONCURRENT_READ_COUNT: usize = 32;
+
+const LOOKUP_ARRAY_LENGTH: usize = 1024;
 
 impl Recorder {
     /// Returns the first, middle and last of the honest clients.
@@ -153,6 +155,41 @@ impl Recorder {
         for error in results.into_iter().filter_map(Result::err) {
             self.add_failure(format!("{error:#}"));
         }
+    }
+
+    /// Records the state of every payment. The senders answer concurrently.
+    pub async fn look_up_all_payments(self: &Arc<Self>) -> anyhow::Result<()> {
+        let mut indices_by_client = vec![Vec::new(); self.clients.len()];
+        for (index, payment) in lock(&self.payments).iter().enumerate() {
+            indices_by_client[payment.client_index].push(index);
+        }
+        let mut lookups = JoinSet::new();
+        for (client, indices) in self.clients.iter().cloned().zip(indices_by_client) {
+            let recorder = self.clone();
+            lookups.spawn(async move {
+                for indices in indices.chunks(LOOKUP_ARRAY_LENGTH) {
+                    (recorder.look_up_array(&client, indices).await)
+                        .with_context(|| format!("lookups at {}", client.get_member()))?;
+                }
+                Ok(())
+            });
+        }
+        lookups.join_all().await.into_iter().collect()
+    }
+
+    async fn look_up_array(&self, client: &Client, indices: &[usize]) -> anyhow::Result<()> {
+        let payments = Vec::from_iter(indices.iter().map(|&index| self.generate_payment(index)));
+        let payment_ids = Vec::from_iter(payments.iter().map(|it| it.payment_id.as_str()));
+        let start_ms = self.now_ms();
+        for (payment, result) in payments.iter().zip(client.get_payments(&payment_ids).await?) {
+            let state = match result {
+                Ok(lookup) => Some(lookup.result.state),
+                Err(problem) if problem.kind == ProblemKind::NotFound => None,
+                Err(problem) => bail!("{}: {problem:?}", payment.payment_id),
+            };
+            self.record_state(start_ms, payment, state);
+        }
+        Ok(())
     }
 
     async fn repeat_payment(
