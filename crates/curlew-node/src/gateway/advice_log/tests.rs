@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use curlew_crypto::SoftwareKeystore;
 use curlew_indexer::SessionId;
+use curlew_indexer::index::SessionRow;
+use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
 
