@@ -4,6 +4,7 @@
 mod advice_counters;
 mod auditor;
 mod behaviour;
+mod compat;
 pub mod config;
 mod data_directory;
 mod directory_history;
@@ -14,7 +15,6 @@ mod links;
 pub mod membership;
 mod monitoring;
 mod process;
-mod upgrade;
 
 pub use auditor::run_auditor;
 pub use curlew_consensus::derive_consensus_key;

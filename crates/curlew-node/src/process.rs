@@ -18,10 +18,13 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::compat::barrier::{DATA_VERSION, pass_barrier};
 use crate::config::{NodeConfig, Role};
 use crate::data_directory::{DataDirectory, OWNER_FILE_NAME};
 use crate::membership::{load_network, load_roster, store_roster, wait_for_admission};
-use crate::upgrade::{DATA_VERSION, pass_barrier};
+
+/// Every stored policy is checked this often, besides at the start.
+pub(crate) const POLICY_SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 
 /// A member of a network, with its keys.
 #[derive(Clone)]

@@ -7,6 +7,7 @@ mod blob;
 mod changes;
 mod chunk;
 mod compaction;
+#[path = "compat/mod.rs"]
 mod compat;
 mod entries;
 mod inspection;

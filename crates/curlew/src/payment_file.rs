@@ -1,6 +1,7 @@
 //! A payments file that is read twice: once to check all of it, and once to use it. Between the
 //! two, memory holds 40 bytes for each row.
 
+#[path = "compat.rs"]
 mod compat;
 
 use std::collections::BTreeMap;

@@ -3,6 +3,7 @@
 //! A leaver is left out of draws, then a campaign moves its rows, and it is retired once it reports
 //! that it holds none. A lost auditor is retired at once, and the other holders repair its rows.
 
+#[path = "../compat/v3/retirement.rs"]
 mod compat;
 mod members;
 mod repair_check;

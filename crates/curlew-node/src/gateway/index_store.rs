@@ -3,17 +3,19 @@
 //! Every write includes the checkpoint, so each prefix of the store's flushes is the index of a
 //! prefix of the ledger. The store returns nothing else, and the ledger supplies the remainder.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use curlew_crypto::Digest;
-use curlew_disk::{Disk, LabeledDisk, remove_tree};
+use curlew_disk::{Disk, LabeledDisk};
 use curlew_indexer::Coverage;
 use curlew_indexer::index::{KeyValueStore, Row, Scan, Table};
 use curlew_lsm::{MergeFilter, Store};
 use curlew_messages::codec::Stored;
 use curlew_rules::MemberId;
 use tracing::warn;
+
+use super::compat::index_v1::remove_version_1_index;
 
 pub(super) struct IndexStore(pub(super) Store);
 
@@ -75,21 +77,6 @@ impl KeyValueStore for IndexStore {
     fn is_buffer_full(&self) -> bool {
         self.0.is_buffer_full()
     }
-}
-
-/// Removes the database of format version 1, whose content cannot be verified.
-fn remove_version_1_index(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.ends_with("keyspaces") {
-            remove_tree(&path)?;
-        } else if path.extension().is_some_and(|extension| extension == "jnl")
-            || ["lock", "version"].iter().any(|name| path.ends_with(name))
-        {
-            LabeledDisk.remove_file(&path)?;
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]

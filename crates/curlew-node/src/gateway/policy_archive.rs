@@ -23,11 +23,11 @@ use tracing::warn;
 
 use super::advices::ADVICE_TIMEOUT;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use crate::ledger::policies::SCRUB_INTERVAL;
+use crate::process::POLICY_SCRUB_INTERVAL;
 
 /// Around a change of the policy, advices alternate between two versions.
 const CACHE_CAPACITY: usize = 2;
-/// The delay after the first failed pass. It doubles up to [`SCRUB_INTERVAL`].
+/// The delay after the first failed pass. It doubles up to [`POLICY_SCRUB_INTERVAL`].
 const MIN_RETRY_DELAY_MS: u64 = 1000;
 
 #[derive(Serialize, Deserialize)]
@@ -110,13 +110,13 @@ fn read_policy(path: &Path, version: u64) -> Option<Policy> {
 pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
     let mut readiness = backend.driver.readiness.clone();
     let (mut unchecked_versions, mut next_version) = (Vec::new(), 1);
-    let mut scrub_time = Instant::now() + SCRUB_INTERVAL;
+    let mut scrub_time = Instant::now() + POLICY_SCRUB_INTERVAL;
     let mut backoff =
-        Backoff::<MIN_RETRY_DELAY_MS, { SCRUB_INTERVAL.as_millis() as u64 }>::default();
+        Backoff::<MIN_RETRY_DELAY_MS, { POLICY_SCRUB_INTERVAL.as_millis() as u64 }>::default();
     loop {
         let (version, _) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
         if Instant::now() >= scrub_time {
-            scrub_time = Instant::now() + SCRUB_INTERVAL;
+            scrub_time = Instant::now() + POLICY_SCRUB_INTERVAL;
             unchecked_versions = (1..next_version).collect();
         }
         if version >= next_version {

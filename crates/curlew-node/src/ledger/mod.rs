@@ -6,10 +6,9 @@ mod host;
 mod metrics;
 mod observation_metrics;
 mod peers;
-pub(crate) mod policies;
+mod policies;
 mod segments;
 mod time_gate;
-mod upgrade;
 mod wall_clock;
 mod witness;
 
@@ -70,7 +69,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     };
     let directory = &config.node.data_directory;
     identity.claim_data_directory_with(&config.node, |version| {
-        upgrade::prepare_upgrade(&config, &identity, version)
+        crate::compat::idle_check::prepare_upgrade(&config, &identity, version)
     })?;
     info!(name = identity.get_name(), "starting");
     let mut consensus_config = configure_consensus(&config, &identity, firm);

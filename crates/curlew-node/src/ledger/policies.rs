@@ -22,11 +22,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::{error, info, warn};
 
-use crate::process::wait_for_tick;
+use crate::process::{POLICY_SCRUB_INTERVAL, wait_for_tick};
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
-/// Every file is checked this often, besides at the start and whenever it is served.
-pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 struct State {
@@ -77,7 +75,7 @@ impl PolicyFiles {
     /// Keeps the files complete, without end.
     pub(super) async fn run_repair(self, archive: Arc<impl Host>) {
         loop {
-            let scrub_at = Instant::now() + SCRUB_INTERVAL;
+            let scrub_at = Instant::now() + POLICY_SCRUB_INTERVAL;
             // Another attempt before the next scrub would fail in the same way.
             let mut failed_versions = BTreeSet::new();
             while Instant::now() < scrub_at {

@@ -15,13 +15,13 @@ use curlew_disk::ignore_missing;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::Network;
 
+use crate::compat::barrier::{DATA_VERSION, pass_barrier};
 use crate::config::LedgerConfig;
 use crate::process::Identity;
-use crate::upgrade::{DATA_VERSION, pass_barrier};
 
 /// Returns when this node and a quorum can continue from their data. This release has all rules of
 /// `data_version` 2 and later, so such a ledger need not be idle.
-pub(super) fn prepare_upgrade(
+pub(crate) fn prepare_upgrade(
     config: &LedgerConfig,
     identity: &Identity,
     data_version: Option<u32>,
