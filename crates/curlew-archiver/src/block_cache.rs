@@ -13,7 +13,7 @@ use curlew_messages::block::{Batch, BlockResult, Event, extract_records};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::{Network, codec};
 
-use crate::builder::{BlockSource, read_block, read_entries};
+use crate::block_source::{BlockSource, read_block, read_entries};
 use crate::votes::EntryVotes;
 
 /// The capacity of the cache, which one block may exceed. A block that does not fit is read again.

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_indexer::replay::Replay;
-use curlew_messages::Network;
-use curlew_messages::block::{CertifiedBlock, Event, Header, SignedResult};
+use curlew_messages::block::{Event, Header};
 use curlew_messages::certificate::VoteRequest;
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::reaudit::Recorded;
@@ -16,13 +15,12 @@ use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use curlew_messages::segment::{
     Floor, MAX_SEGMENT_BLOCK_COUNT, SegmentEvent, SegmentHeader, hash_accumulator_leaf,
 };
-use curlew_segments::{
-    BlobSource, History, Key, SegmentContent, TreeWriter, compress_blob, parse_value,
-};
+use curlew_segments::{BlobSource, History, Key, SegmentContent, TreeWriter, compress_blob};
 use serde::{Deserialize, Serialize};
 
 use crate::accumulator::{Accumulator, SegmentManifest, read_subtrees};
 use crate::block_cache::BlockCache;
+use crate::block_source::{BlockSource, create_absence_error, read_block, read_entries};
 use crate::file::{SegmentFile, hash_content};
 use crate::settlement::Settlement;
 
@@ -39,48 +37,12 @@ const MAX_JOB_BLOCK_COUNT: u64 = 1 << 18;
 /// The time over which the ledger nodes spread the finishing of a full segment.
 const MAX_SPREAD_MS: u64 = 4000;
 
-/// Blocking access to what a ledger node has executed.
-pub trait BlockSource {
-    /// Returns the highest certified height, or 0.
-    fn get_height(&self) -> u64;
-
-    /// Returns the network at the roster of the last executed block.
-    fn get_network(&self) -> Arc<Network>;
-
-    /// Returns the result of a block, if the archive has it.
-    fn read_signed_result(&self, height: u64) -> Option<SignedResult>;
-
-    /// Returns the entries of a block, if the archive has it.
-    fn read_entries(&self, height: u64) -> Option<Vec<Bytes>>;
-
-    /// Returns the verified content of a policy, if the node has it.
-    fn read_policy(&self, version: u64) -> Option<Bytes>;
-}
-
 /// The value of [`Key::ReauditVotes`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RetainedEntries(pub(crate) Vec<Bytes>);
 
 impl Stored<'_> for RetainedEntries {
     const FORMAT_VERSION: u8 = 1;
-}
-
-fn create_absence_error(subject: String) -> io::Error {
-    io::Error::new(io::ErrorKind::NotFound, format!("the node has yet to restore {subject}"))
-}
-
-pub(crate) fn read_block(
-    source: &dyn BlockSource,
-    height: u64,
-) -> io::Result<(SignedResult, CertifiedBlock)> {
-    let signed = source.read_signed_result(height);
-    let signed = signed.ok_or_else(|| create_absence_error(format!("block {height}")))?;
-    let block = CertifiedBlock::new(parse_value(&signed.result)?, signed.signature);
-    Ok((signed, block))
-}
-
-pub(crate) fn read_entries(source: &dyn BlockSource, height: u64) -> io::Result<Vec<Bytes>> {
-    source.read_entries(height).ok_or_else(|| create_absence_error(format!("block {height}")))
 }
 
 /// Returns the time over which the nodes finish a segment of `position_count` that took `age_ms` to fill.

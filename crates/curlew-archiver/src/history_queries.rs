@@ -12,7 +12,7 @@ use curlew_segments::{Key, parse_value};
 use tracing::debug;
 
 use crate::BlockSource;
-use crate::builder::read_block;
+use crate::block_source::read_block;
 
 /// The least time between two answers to one query.
 const MIN_REPORT_INTERVAL_MS: u64 = 2000;

@@ -6,6 +6,7 @@
 mod accumulator;
 mod archiver;
 mod block_cache;
+mod block_source;
 mod builder;
 mod consolidation;
 mod file;
@@ -17,7 +18,7 @@ mod subjects;
 mod votes;
 
 pub use self::archiver::Archiver;
-pub use self::builder::BlockSource;
 pub use self::file::{MAX_FILE_BYTES, MemoryFiles, SegmentFiles};
 pub use self::store::{Download, SegmentStore};
 pub use self::subjects::SubjectIndex;
+pub use crate::block_source::BlockSource;

@@ -17,7 +17,7 @@ use curlew_segments::{
 use itertools::Itertools;
 
 use crate::block_cache::{BlockCache, OrderedBatch};
-use crate::builder::BlockSource;
+use crate::block_source::BlockSource;
 use crate::votes::{SegmentVotes, VoteCollector};
 
 /// The batches that the blocks of one segment ordered or settled.

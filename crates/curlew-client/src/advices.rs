@@ -1,39 +1,14 @@
 //! The creation and the verification of advices.
 
-use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 use curlew_api::{
     Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery, PaymentRecord, Problem,
 };
 
 use crate::transport::{encode_json, format_target};
+use crate::unanswered_keys::KeyGuard;
 use crate::{Client, ClientError};
 
 const VERIFICATION_PATH: &str = "/v1/advice/verify";
-
-/// By position, the idempotency keys of the calls of [`Client::verify_advice`] that ended without a result.
-#[derive(Default)]
-pub(crate) struct UnansweredKeys(Mutex<HashMap<u64, u128>>);
-
-impl UnansweredKeys {
-    fn lock_keys(&self) -> MutexGuard<'_, HashMap<u64, u128>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// Passes its key on to the next call for its position, unless its own call has a result.
-struct KeyGuard<'a> {
-    keys: &'a UnansweredKeys,
-    position: u64,
-    key: Option<u128>,
-}
-
-impl Drop for KeyGuard<'_> {
-    fn drop(&mut self) {
-        self.keys.lock_keys().extend(self.key.map(|key| (self.position, key)));
-    }
-}
 
 impl Client {
     /// Returns the advice for this member's accepted `payment`, to send to the receiving member.

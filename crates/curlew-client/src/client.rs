@@ -33,7 +33,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     member: Arc<str>,
-    pub(crate) unanswered_keys: Arc<crate::advices::UnansweredKeys>,
+    pub(crate) unanswered_keys: Arc<crate::unanswered_keys::UnansweredKeys>,
 }
 
 impl Client {

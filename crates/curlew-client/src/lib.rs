@@ -32,6 +32,7 @@ mod retry;
 mod statements;
 mod submission;
 mod transport;
+mod unanswered_keys;
 mod verdict_stream;
 mod voids;
 

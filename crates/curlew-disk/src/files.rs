@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::system::get_directory;
 use crate::{Disk, LabeledDisk};
 
 /// Atomically and durably replaces the file at `path` with the concatenation of `parts`.
@@ -51,10 +52,6 @@ pub fn remove_tree(directory: &Path) -> io::Result<()> {
         }
     }
     LabeledDisk.remove_directory(directory)
-}
-
-pub(crate) fn get_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Maps the errors of an absent or truncated file to `None`.

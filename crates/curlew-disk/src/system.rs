@@ -5,7 +5,6 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::files::get_directory;
 use crate::{Disk, ReadableFile, WritableFile};
 
 /// A longer read first asks for the file's length, to bound its buffer.
@@ -122,4 +121,8 @@ impl ReadableFile for File {
         bytes.truncate(length);
         Ok(bytes)
     }
+}
+
+pub(crate) fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

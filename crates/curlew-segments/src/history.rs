@@ -9,17 +9,8 @@ use curlew_messages::codec::Stored;
 use curlew_messages::segment::{SegmentHeader, SettledBatch};
 use curlew_messages::segment_requests::MAX_BLOB_COUNT;
 
+use crate::value::{create_data_error, parse_value};
 use crate::{BatchChunk, BlobSource, Commitments, Key, TreeCursor};
-
-/// Returns the error for stored data that is not what it must be.
-pub fn create_data_error(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause)
-}
-
-/// Decodes a stored value.
-pub fn parse_value<T: for<'a> Stored<'a>>(value: &[u8]) -> io::Result<T> {
-    T::from_stored(value).map_err(create_data_error)
-}
 
 /// All history up to the last block of one segment.
 #[derive(Clone)]

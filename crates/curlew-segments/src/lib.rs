@@ -13,6 +13,7 @@ mod member_log;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod value;
 
 pub use self::blob::{
     BlobSource, MAX_BLOB_BYTES, compress_blob, decompress_blob, hash_blob, verify_blob,
@@ -20,7 +21,8 @@ pub use self::blob::{
 };
 pub use self::chunk::{BatchChunk, Commitments};
 pub use self::cursor::TreeCursor;
-pub use self::history::{History, create_data_error, parse_value};
+pub use self::history::History;
 pub use self::key::Key;
 pub use self::member_log::{MemberBatch, MemberChunk, MemberLog, TaggedTransaction, may_read_blob};
 pub use self::tree::{SegmentContent, TreeWriter};
+pub use crate::value::{create_data_error, parse_value};

@@ -13,9 +13,9 @@ use curlew_proof::Holding;
 use foldhash::HashMap;
 
 use crate::StoredShares;
+use crate::address::FileNumber;
 use crate::directory::{Directory, INTAKE};
 use crate::error::ReadError;
-use crate::maintenance::FileNumber;
 use crate::secret_bytes::SecretBytes;
 use crate::segment::{AttachmentAddress, get_field};
 

@@ -1,7 +1,7 @@
 //! The intake files whose keys are destroyed. They keep their blocks, for recycling and for the
 //! attachments that the vault refers to.
 
-use crate::maintenance::FileNumber;
+use crate::address::FileNumber;
 
 /// The free files that are kept while no file is retained.
 const MAX_FREE_FILES: usize = 3;

@@ -6,21 +6,15 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use crate::address::{FileNumber, ItemAddress};
 use crate::attachment::{Attachments, BatchReferences, Reference};
 use crate::error::{Corruption, Result};
-use crate::maintenance::{ActiveSegment, FileNumber, Maintainer, Outcome, Plan, Victim};
-use crate::segment::{Label, Location};
+use crate::maintenance::{ActiveSegment, Maintainer, Outcome, Plan, Victim};
+use crate::segment::Label;
 
 /// Segments with fewer open bytes are merged once there are `MAX_SMALL_SEGMENTS` of them.
 const SMALL_SEGMENT_BYTES: usize = 256 << 10;
 const MAX_SMALL_SEGMENTS: usize = 4;
-
-/// Where the current version of an open item is.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct ItemAddress {
-    pub(crate) segment: Label,
-    pub(crate) location: Location,
-}
 
 struct SegmentUsage {
     file_number: FileNumber,

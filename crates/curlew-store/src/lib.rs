@@ -5,6 +5,7 @@
 //! seconds. The rows that outlive a verdict live in the [`DiskVault`]. `docs/internals/storage.md` describes
 //! the formats and guarantees.
 
+mod address;
 mod attachment;
 mod counter;
 mod directory;

@@ -4,17 +4,15 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::address::{FileNumber, ItemAddress};
 use crate::directory::{Directory, INTAKE};
 use crate::erased_files::ErasedFiles;
 use crate::error::{Corruption, CorruptionKind, IoContext, Result};
-use crate::intake::ItemAddress;
 use crate::segment::{Label, Location, SegmentReader, SegmentWriter, erase_segment};
 
 /// Closing one copied item makes a later round copy the rest of its segment, so these are small.
 const COPY_SEGMENT_BYTES: usize = 4 << 20;
 
-/// The name of an intake file, which it keeps when it is recycled.
-pub(crate) type FileNumber = u64;
 type ItemRead = Result<Vec<u8>, Corruption>;
 
 /// An intake segment with its writer. Active segments are labelled `(epoch, 0)`; copies are

@@ -8,10 +8,11 @@ use curlew_crypto::Keystore;
 use curlew_disk::SystemDisk;
 use curlew_messages::MAX_BATCH_SIZE;
 
+use crate::address::ItemAddress;
 use crate::counter::COUNTER_KEY;
 use crate::directory::{Directory, INTAKE};
 use crate::error::{Corruption, CorruptionKind, Result};
-use crate::intake::{Intake, ItemAddress};
+use crate::intake::Intake;
 use crate::maintenance::{Maintainer, Plan, Victim};
 use crate::segment::{ERASED_EPOCH, ScanEvent, SegmentReader};
 

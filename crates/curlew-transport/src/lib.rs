@@ -34,6 +34,7 @@ mod supervisor;
 mod telemetry;
 mod tls;
 mod tunnel;
+mod versions;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -49,8 +50,8 @@ pub use endpoint::Endpoint;
 pub use error::SendError;
 pub use events::Events;
 pub use moderation::moderate_wake_ups;
-pub use tls::PROTOCOL_VERSIONS;
 pub use tunnel::{TunnelFactory, TunnelSession};
+pub use versions::PROTOCOL_VERSIONS;
 
 /// The largest message that can be sent, and the ceiling of [`Peer::max_frame_bytes`].
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

@@ -18,7 +18,8 @@ use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
 use crate::telemetry::{Metrics, RateLimitedLog};
-use crate::tls::{Handshaker, PROTOCOL_VERSIONS, Session};
+use crate::tls::{Handshaker, Session};
+use crate::versions::PROTOCOL_VERSIONS;
 
 const MIN_BACKOFF_MS: u64 = 20;
 const MAX_BACKOFF_MS: u64 = 1000;

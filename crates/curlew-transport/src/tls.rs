@@ -28,8 +28,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::socket::Socket;
 
-/// The protocol versions that this release can speak. Two peers connect if they have one in common.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u8> = 4..=4 + cfg!(feature = "next-protocol") as u8;
 /// The ALPN protocol of peers that share no other. Each sends its latest version as 4 big-endian
 /// bytes, and closes. No later version may change this.
 const VERSION_EXCHANGE_PROTOCOL: &[u8] = b"curlew/version";

@@ -9,9 +9,8 @@ use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerCon
 
 use crate::error::ConnectionError;
 use crate::frame::{Decoder, encode_header};
-use crate::tls::{
-    PROTOCOL_VERSIONS, check_peer_key, create_configs, get_server_name, list_protocols,
-};
+use crate::tls::{check_peer_key, create_configs, get_server_name, list_protocols};
+use crate::versions::PROTOCOL_VERSIONS;
 
 const CONFIG_IS_VALID: &str = "the provider supports TLS 1.3";
 
