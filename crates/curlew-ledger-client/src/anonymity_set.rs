@@ -13,8 +13,8 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::certificate::VoteRequest;
 use curlew_messages::message::Message;
-use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
-use curlew_messages::{IndexSet, NodeId, codec};
+use curlew_messages::segment_requests::{MAX_VERDICT_PROOF_COUNT, SegmentReply, SegmentRequest};
+use curlew_messages::{IndexSet, MAX_BATCH_SIZE, NodeId, codec};
 use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
 use tokio::sync::Mutex;
@@ -35,11 +35,30 @@ pub enum PartRequest {
     BatchEvidence(u64, IndexSet, Vec<u64>),
     /// [`SegmentRequest::Proof`].
     SegmentProof(u64),
+    /// [`SegmentRequest::Proofs`].
+    SegmentProofs(u64, IndexSet),
     /// [`Message::GetReauditVotes`].
     ReauditVotes(VoteRequest),
 }
 
 impl PartRequest {
+    /// Returns the fewest requests for the segments' proofs of the ascending `positions`.
+    pub fn group_segment_proofs(positions: impl IntoIterator<Item = u64>) -> Vec<Self> {
+        let mut requests = Vec::new();
+        for position in positions {
+            match requests.last_mut() {
+                Some(Self::SegmentProofs(first_position, offsets))
+                    if offsets.len() < MAX_VERDICT_PROOF_COUNT
+                        && position - *first_position < MAX_BATCH_SIZE as u64 =>
+                {
+                    offsets.insert((position - *first_position) as usize);
+                }
+                _ => requests.push(Self::SegmentProofs(position, IndexSet::from_iter([0]))),
+            }
+        }
+        requests
+    }
+
     fn to_message(&self, request_id: u64) -> Message<'static> {
         match self.clone() {
             Self::BatchEvidence(batch, indices, heights) => {
@@ -48,6 +67,10 @@ impl PartRequest {
             Self::SegmentProof(position) => {
                 Message::SegmentRequest { request_id, request: SegmentRequest::Proof(position) }
             }
+            Self::SegmentProofs(first_position, offsets) => Message::SegmentRequest {
+                request_id,
+                request: SegmentRequest::Proofs(first_position, offsets),
+            },
             Self::ReauditVotes(request) => {
                 Message::GetReauditVotes(VoteRequest { request_id, ..request })
             }
@@ -56,8 +79,9 @@ impl PartRequest {
 
     fn covers_position(&self, position: u64) -> bool {
         match self {
-            Self::BatchEvidence(batch, indices, _) => {
-                indices.iter().any(|it| batch + it as u64 == position)
+            Self::BatchEvidence(first_position, offsets, _)
+            | Self::SegmentProofs(first_position, offsets) => {
+                offsets.iter().any(|it| first_position + it as u64 == position)
             }
             Self::SegmentProof(actual) => *actual == position,
             Self::ReauditVotes(request) => request.verdict.position == position,
@@ -70,6 +94,7 @@ fn has_part(frame: &[u8]) -> bool {
     match codec::decode(frame) {
         Ok(Message::BatchEvidence { evidence, .. }) => evidence.is_some(),
         Ok(Message::SegmentReply { reply: SegmentReply::Proof(proof), .. }) => proof.is_some(),
+        Ok(Message::SegmentReply { reply: SegmentReply::Proofs(proofs), .. }) => !proofs.is_empty(),
         Ok(Message::ReauditVotes { votes, .. }) => !votes.is_empty(),
         _ => false,
     }
@@ -142,5 +167,26 @@ impl SetFetcher {
         let mut query = self.client.create_query(&[message], NODE_TIMEOUT, [node].into());
         // A slice of the frame would keep the transport's whole read buffer in the cache.
         Some(Bytes::copy_from_slice(&query.receive_replies().await?.1[0]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grouped_requests_cover_each_position_once() {
+        for (step, expected_count) in [(1, 8), (20, 10), (511, 128), (512, 256)] {
+            let positions = Vec::from_iter((0..256).map(|index| 7 + index * step));
+            let requests = PartRequest::group_segment_proofs(positions.clone());
+            assert_eq!(requests.len(), expected_count, "step {step}");
+            let covered = requests.iter().flat_map(|request| match *request {
+                PartRequest::SegmentProofs(first_position, offsets) => {
+                    Vec::from_iter(offsets.iter().map(|it| first_position + it as u64))
+                }
+                _ => unreachable!(),
+            });
+            assert_eq!(Vec::from_iter(covered), positions);
+        }
     }
 }

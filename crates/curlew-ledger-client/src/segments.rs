@@ -114,22 +114,22 @@ impl LedgerClient {
     }
 }
 
-/// Returns the certificate of `position`, if `reply` has a valid [`SegmentReply::Proof`] of it.
+/// Returns the certificate of `position`, if `reply` has a valid proof of it from a segment.
 pub fn verify_segment_proof(
     network: &Network,
     beacon_key: &BeaconKeyCertificate,
     position: u64,
     reply: Message<'_>,
 ) -> Option<TransactionCertificate> {
-    match reply {
-        // Retired ledger keys of the genesis can attest another beacon key.
-        Message::SegmentReply { reply: SegmentReply::Proof(Some(proof)), .. }
-            if proof.beacon_key.key == beacon_key.key =>
-        {
-            proof.into_certificate(network, position).ok()
-        }
-        _ => None,
-    }
+    let Message::SegmentReply { reply, .. } = reply else { return None };
+    let proof = match reply {
+        SegmentReply::Proof(proof) => *proof?,
+        SegmentReply::Proofs(proofs) => proofs.into_iter().find(|it| it.0 == position)?.1,
+        _ => return None,
+    };
+    // Retired ledger keys of the genesis can attest another beacon key.
+    (proof.beacon_key.key == beacon_key.key)
+        .then(|| proof.into_certificate(network, position).ok())?
 }
 
 #[derive(Clone)]

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::CertifiedEvent;
 use crate::certificate::{BatchProof, SegmentProof};
+use crate::index_set::IndexSet;
 use crate::segment::BlobId;
 use crate::tag::Tag;
 
@@ -20,6 +21,9 @@ pub const MAX_CHUNK_HEIGHT_COUNT: usize = 1 << 16;
 
 /// The most batch proofs in one request or reply.
 pub const MAX_BATCH_PROOF_COUNT: usize = 64;
+
+/// The most proofs of verdicts in one reply.
+pub const MAX_VERDICT_PROOF_COUNT: usize = 32;
 
 /// A request to a ledger node about segments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +40,8 @@ pub enum SegmentRequest {
     Proof(u64),
     /// Asks which chunks of the requesting member's log have some subjects. From member version 4 on.
     Subjects(SubjectQuery),
+    /// Like [`Self::Proof`], for up to [`MAX_VERDICT_PROOF_COUNT`] offsets from a position. From member version 4 on.
+    Proofs(u64, IndexSet),
 }
 
 /// Selects the chunks of one member's log that have a transaction of one of some subjects.
@@ -68,4 +74,9 @@ pub enum SegmentReply {
     ),
     /// The node has not indexed the segments of a [`SubjectQuery`] yet.
     Unindexed,
+    /// With their positions. It is empty if the node's segments lack one of the verdicts.
+    Proofs(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_VERDICT_PROOF_COUNT, _, _>")]
+        Vec<(u64, SegmentProof)>,
+    ),
 }

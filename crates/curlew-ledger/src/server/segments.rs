@@ -8,7 +8,7 @@ use curlew_messages::block::{BlockResult, CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::message::Message;
 use curlew_messages::segment::CertifiedSegment;
-use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
+use curlew_messages::segment_requests::{MAX_VERDICT_PROOF_COUNT, SegmentReply, SegmentRequest};
 
 use super::proof_queue::ProofQueue;
 use super::{Archive, Host};
@@ -67,6 +67,18 @@ pub(super) async fn answer_request<H: Host>(
             let prove =
                 move || segments.prove_verdict(&*certification?, position, &network, beacon_key);
             SegmentReply::Proof(H::run_blocking(prove).await?.map(Box::new))
+        }
+        SegmentRequest::Proofs(first_position, offsets) => {
+            let _permit = proof_queue.acquire_permit(peer).await;
+            let (network, beacon_key) = (host.get_network(), host.get_beacon_key()?);
+            let prove = move |offset| {
+                let position = first_position.checked_add(offset as u64)?;
+                let (certification, key) = (certification.as_ref()?, beacon_key.clone());
+                Some((position, segments.prove_verdict(certification, position, &network, key)?))
+            };
+            let prove_all =
+                move || Option::from_iter(offsets.iter().take(MAX_VERDICT_PROOF_COUNT).map(prove));
+            SegmentReply::Proofs(H::run_blocking(prove_all).await?.unwrap_or_default())
         }
     };
     Some(Message::SegmentReply { request_id, reply }.to_frame())

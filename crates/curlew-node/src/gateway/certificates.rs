@@ -8,11 +8,11 @@ use curlew_gateway::{AssemblyError, CertificateAssembler, Request, Response};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_ledger_client::{PartRequest, verify_segment_proof};
-use curlew_messages::IndexSet;
 use curlew_messages::certificate::{Certificate, TransactionCertificate};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::message::{EvidenceRequest, Message};
 use curlew_messages::segment::Floor;
+use curlew_messages::{IndexSet, ProtocolVersion};
 
 use super::backend::{Backend, NO_LEDGER_REASON, create_unavailable_error};
 use super::index_wait::IndexWait;
@@ -122,7 +122,7 @@ async fn fetch_foreign_certificate(
     backend: &Backend,
     assembler: &CertificateAssembler,
     (batch, position): (&BatchRecord, u64),
-    mut floor: Floor,
+    floor: Floor,
 ) -> Option<TransactionCertificate> {
     let (set, batches) = backend.read_anonymity_set(position).await.ok()?;
     let (network, index) =
@@ -137,15 +137,26 @@ async fn fetch_foreign_certificate(
         }
         assembler.assemble_with(collected).map(Into::into)
     };
-    loop {
-        let requests = Vec::from_iter(batches.iter().flat_map(|it| list_requests(it, &set, floor)));
-        let certificate = backend.segments.sets.fetch_parts(&requests, position, verify).await;
-        if certificate.is_some() || !batches.iter().any(|batch| batch.has_evidence_blocks(floor)) {
-            return certificate;
-        }
-        // The ledger nodes may have pruned the blocks since.
-        floor.height = u64::MAX;
+    let list_all = |floor| batches.iter().flat_map(|it| list_requests(it, &set, floor)).collect();
+    let mut requests: Vec<_> = list_all(floor);
+    // One request for each position would take at least 32 round trips.
+    if network.member_version() >= ProtocolVersion::V4 {
+        let mut positions = Vec::new();
+        requests.retain(|request| {
+            let &PartRequest::SegmentProof(position) = request else { return true };
+            positions.push(position);
+            false
+        });
+        requests.extend(PartRequest::group_segment_proofs(positions));
     }
+    let certificate = backend.segments.sets.fetch_parts(&requests, position, verify).await;
+    if certificate.is_some() || !batches.iter().any(|batch| batch.has_evidence_blocks(floor)) {
+        return certificate;
+    }
+    // The ledger nodes may have pruned the blocks since. No segment has the latest positions, and a
+    // request for several would fail as a whole.
+    let requests: Vec<_> = list_all(Floor { height: u64::MAX, ..floor });
+    backend.segments.sets.fetch_parts(&requests, position, verify).await
 }
 
 /// Returns the requests for the certificates of the ascending positions `set` that are in `batch`.

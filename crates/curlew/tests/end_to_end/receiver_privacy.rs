@@ -20,6 +20,8 @@ const PAYMENT_COUNT: u64 = 30;
 struct Traffic {
     positions: BTreeSet<u64>,
     reaudit_positions: BTreeSet<u64>,
+    /// The first position of each request for proofs from segments.
+    proof_requests: BTreeSet<u64>,
     /// The segment and the index of each blob.
     blobs: BTreeSet<(u64, u64)>,
 }
@@ -33,7 +35,14 @@ impl Traffic {
             }
             Message::GetReauditVotes(it) => self.reaudit_positions.extend([it.verdict.position]),
             Message::SegmentRequest { request, .. } => match request {
-                SegmentRequest::Proof(position) => self.positions.extend([position]),
+                SegmentRequest::Proof(position) => {
+                    self.positions.insert(position);
+                    self.proof_requests.insert(position);
+                }
+                SegmentRequest::Proofs(position, offsets) => {
+                    self.positions.extend(offsets.iter().map(|offset| position + offset as u64));
+                    self.proof_requests.insert(position);
+                }
                 SegmentRequest::Batches(positions) => self.positions.extend(positions),
                 SegmentRequest::Blobs(ids) => {
                     self.blobs.extend(ids.iter().map(|id| (id.segment, u64::from(id.index))));
@@ -124,7 +133,12 @@ fn requests_to_ledger_nodes_are_equal_for_all_payments_of_an_anonymity_set() {
     prune_blocks(&cluster);
     cluster.run_command("schedule set --block-retention unlimited").expect_success();
     let compare = |command| compare_traffic(&cluster, command, positions);
-    assert!(compare("certificate {}").positions.is_superset(&expected));
+    let Traffic { positions: requested, proof_requests, .. } = compare("certificate {}");
+    assert!(requested.is_superset(&expected));
+    assert!(
+        (1..=requested.len().div_ceil(32)).contains(&proof_requests.len()),
+        "{proof_requests:?}"
+    );
     for command in [
         "certificate {} --rule sanctions --policy-version 4",
         "verdicts --from {} --to {}",
