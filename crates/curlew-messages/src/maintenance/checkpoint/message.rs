@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Signature};
-use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::{DailyOutcomes, Plan, Predecessor, StatementId};
-use crate::ids::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, PolicyId};
-use crate::maintenance::day::{Group, PartPositions};
+use super::compat::StartV1;
+use super::{DailyOutcomes, Plan};
+use crate::ids::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
+use crate::maintenance::day::Group;
 use crate::maintenance::{DiskCounter, Losses, PositionSet, TOTALS_START};
 use crate::{AuditorId, Committee, Draw, FirmId, Network};
 
@@ -44,37 +44,6 @@ pub struct Start {
     /// How long one member may delay the committee's computation if no other one does.
     pub delay_budget_ms: u64,
     /// The time over which an auditor spreads each scan of its rows, to leave processors to payments.
-    pub scan_duration_ms: u64,
-}
-
-/// A [`Plan`] of format version 1.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlanV1 {
-    header: (u64, Range<u64>, PolicyId, Option<SettlementDate>),
-    payments: (Vec<Group>, Vec<u64>),
-    statements: Vec<(StatementId, PartPositions)>,
-    intraday: Vec<Group>,
-    finals: Vec<(Group, Option<u16>, Predecessor)>,
-}
-
-/// A [`Start`] of format version 1. Auditors take no part in such an attempt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StartV1 {
-    /// See [`Start::plan`].
-    pub plan: PlanV1,
-    /// See [`Inputs::totals`].
-    pub totals: Range<u64>,
-    /// See [`Inputs::flows`].
-    pub flows: Range<u64>,
-    /// See [`Inputs::row_count`].
-    pub row_count: u64,
-    /// See [`Start::losses`].
-    pub losses: Losses,
-    /// See [`Start::first_total`].
-    pub first_total: u64,
-    /// See [`Start::receive_timeout_ms`].
-    pub receive_timeout_ms: u64,
-    /// See [`Start::scan_duration_ms`].
     pub scan_duration_ms: u64,
 }
 
@@ -163,18 +132,6 @@ pub enum CheckpointPost {
     },
     /// The committee member gives up, in place of [`Self::Frozen`] or [`Self::Vote`].
     Abort(Failure),
-}
-
-impl PlanV1 {
-    /// Returns the number of groups that get verdicts.
-    pub fn count_subjects(&self) -> usize {
-        self.intraday.len() + self.finals.len()
-    }
-
-    /// The groups that get final verdicts without a complete statement.
-    pub(super) fn list_missing_statements(&self) -> Vec<Group> {
-        self.finals.iter().filter(|check| check.1.is_none()).map(|check| check.0).collect()
-    }
 }
 
 impl CheckpointEvent {

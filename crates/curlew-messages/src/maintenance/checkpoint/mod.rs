@@ -1,5 +1,7 @@
 //! The messages, reports and certificates of checkpoints.
 
+#[path = "../../compat/checkpoint_v1.rs"]
+mod compat;
 mod fixed_totals;
 mod marks;
 mod message;
@@ -9,11 +11,11 @@ mod report;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
+pub use self::compat::{PlanV1, StartV1};
 pub use self::fixed_totals::{FixedTotals, MEMBER_VECTOR_CURRENCY, Sender, TotalsShare};
 pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
-    CheckpointEvent, CheckpointPost, Failure, Inputs, MissingHolders, PlanV1, Selection, Start,
-    StartV1,
+    CheckpointEvent, CheckpointPost, Failure, Inputs, MissingHolders, Selection, Start,
 };
 pub use self::plan::{FinalCheck, FlowCount, Plan, Predecessor, StatementId};
 pub use self::report::{
