@@ -178,7 +178,7 @@ pub struct SignatureShare {
 #[derive(Serialize, Deserialize)]
 pub enum Statement {
     Share(DividedShare),
-    /// What the sender would sign. It precedes the share under [`SigningRule::AfterQuorum`].
+    /// What the sender would sign. It precedes the share under [`SigningRule::AfterQuorum`](crate::SigningRule::AfterQuorum).
     Announcement(Digest),
 }
 

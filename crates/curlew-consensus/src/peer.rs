@@ -14,11 +14,11 @@ pub struct Peer {
     pub id: u16,
     /// The keystore's identity key, which attests the beacon key and approves dealings.
     pub identity: PublicKey,
-    /// The result of [`derive_consensus_key`](crate::derive_consensus_key).
+    /// The result of [`derive_consensus_key`].
     pub consensus_key: PublicKey,
     /// `host:port`, where the host is an IP address or a DNS name. In
     /// [`next_peers`](crate::Execution::next_peers), an empty address stands for the one that each
-    /// node has for this `id` in [`Config::peers`].
+    /// node has for this `id` in [`Config::peers`](crate::Config::peers).
     pub address: String,
 }
 

@@ -12,11 +12,11 @@ pub const MAX_FIRM_COUNT: usize = 32;
 /// The most auditors that a network can have, retired ones included.
 pub const MAX_AUDITOR_COUNT: usize = 4096;
 
-/// The index of a firm, and of its ledger node, in the roster, which starts as [`Genesis::firms`].
+/// The index of a firm, and of its ledger node, in the roster, which starts as [`Genesis::firms`](crate::Genesis::firms).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FirmId(pub u8);
 
-/// The index of an auditor in the roster, which starts as [`Genesis::auditors`].
+/// The index of an auditor in the roster, which starts as [`Genesis::auditors`](crate::Genesis::auditors).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AuditorId(pub u16);
 

@@ -37,11 +37,11 @@ pub struct DailyClaims {
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is present exactly when the day is closed.
     pub daily_conservation: Option<FinalVerdict>,
-    /// [`super::DailyVerdict::unverified`].
+    /// [`DailyVerdict::unverified`](crate::maintenance::checkpoint::DailyVerdict::unverified).
     pub unverified: RuleMarks,
-    /// [`super::DailyVerdict::unauthenticated`].
+    /// [`DailyVerdict::unauthenticated`](crate::maintenance::checkpoint::DailyVerdict::unauthenticated).
     pub unauthenticated: RuleMarks,
-    /// [`super::DailyVerdict::written_off`].
+    /// [`DailyVerdict::written_off`](crate::maintenance::checkpoint::DailyVerdict::written_off).
     #[serde(default, skip_serializing_if = "RuleMarks::is_empty")]
     pub written_off: RuleMarks,
     /// The names of the checkpoint's committee, by seat.

@@ -38,7 +38,7 @@ pub struct ReauditClaims {
     pub verdict: FinalVerdict,
     /// Whether the record was reshared from 4 or 5 holders without a check.
     pub unverified: bool,
-    /// [`super::Verdict::is_unauthenticated`].
+    /// [`Verdict::is_unauthenticated`].
     pub unauthenticated: bool,
     /// [`KeyEncodingStart::is_marked`]. Only the certificates that earlier releases wrote lack it.
     #[serde(default)]
@@ -165,7 +165,7 @@ impl ReauditCertificate {
     }
 
     /// Like [`Self::assemble`], for the `recording` of a summary. `senders` has the member of each
-    /// position in [`Summary::get_sender_chunk`](super::Summary::get_sender_chunk).
+    /// position in [`Summary::get_sender_chunk`](crate::maintenance::reaudit::Summary::get_sender_chunk).
     pub fn from_summary(
         network: &Network,
         beacon_key: &BeaconKeyCertificate,

@@ -34,7 +34,7 @@ pub enum DiskFinding {
     ),
 }
 
-/// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`].
+/// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`](super::MaintenanceEvent::DiskRecorded).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DiskReport {
