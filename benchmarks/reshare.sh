@@ -10,6 +10,8 @@ curlew=$(realpath "$1"); payment_count=$2; shift 2
 directory=$(mktemp -d); cache=$(realpath "${CACHE_DIRECTORY:-$directory}"); net=$cache/net; fill_rate=${FILL_RATE:-20000}
 trap '"$curlew" cluster down --cluster "$net" >/dev/null 2>&1; rm -rf "$directory" "$net"' EXIT
 run_curlew() { "$curlew" "$@" --cluster "$net" --output json 2>/dev/null; }
+# Release 0.3.0 has 2 keys by default.
+run_bench() { run_curlew bench --screening-keys 12 "$@"; }
 query_nodes() { run_curlew cluster status | jq --raw-output ".nodes[] | select(.running) | $1"; }
 # Prints the CPU ticks and the sent bytes of all nodes, and the host's stolen ticks.
 read_counters() {
@@ -28,7 +30,7 @@ if [ -d "$cache/filled" ]; then
     cp --archive "$cache/filled" "$net"; sync; run_curlew cluster up >/dev/null
 else
     run_curlew cluster up --checkpoint-interval 10s ${CLUSTER_OPTIONS:-} >/dev/null
-    run_curlew bench --rate "$fill_rate" --duration $((payment_count / fill_rate)) >/dev/null || true
+    run_bench --rate "$fill_rate" --duration $((payment_count / fill_rate)) >/dev/null || true
     if [ -n "${CACHE_DIRECTORY:-}" ]; then
         wait_for_checkpoint; run_curlew cluster down >/dev/null
         cp --archive "$net" "$cache/filled"; run_curlew cluster up >/dev/null
@@ -40,10 +42,10 @@ for move in "$@"; do
     run_curlew cluster up --round-trip-ms "$round_trip" >/dev/null
     [ -z "$move_rate" ] || run_curlew schedule set --move-rate "$move_rate" >/dev/null
     echo '{}' > "$directory/load.json"
-    [ "$rate" = 0 ] || run_curlew bench --rate "$rate" --duration 3 >/dev/null || true
+    [ "$rate" = 0 ] || run_bench --rate "$rate" --duration 3 >/dev/null || true
     before=$(read_counters)
     if [ "$rate" != 0 ]; then
-        run_curlew bench --rate "$rate" --duration "${LOAD_SECONDS:-10}" > "$directory/load.json" &
+        run_bench --rate "$rate" --duration "${LOAD_SECONDS:-10}" > "$directory/load.json" &
         { sleep "${LOAD_SECONDS:-10}"; run_curlew status > "$directory/status.json"; } &
     fi
     case $kind in
