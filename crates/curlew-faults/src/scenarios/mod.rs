@@ -59,6 +59,7 @@ enum Kind {
     RollingUpgrade,
     UnpreparedUpgrade,
     Divergence(&'static str),
+    DivergentReplay,
 }
 
 /// A sequence of faults and expectations.
@@ -130,6 +131,7 @@ impl Scenario {
         for behaviour in ["divergent-result", "divergent-state"] {
             add(format!("upgrade/{behaviour}"), Kind::Divergence(behaviour));
         }
+        add("upgrade/divergent-replay".into(), Kind::DivergentReplay);
         scenarios
     }
 
@@ -174,6 +176,7 @@ impl Scenario {
                     | Kind::DailyLiar(_)
                     | Kind::TwoLyingFirms
                     | Kind::Divergence(_)
+                    | Kind::DivergentReplay
                     | Kind::Reaudit(Some(_))
             )
     }
@@ -232,6 +235,7 @@ impl Scenario {
             Kind::RollingUpgrade => upgrades::run_rolling_upgrade(testbed).await,
             Kind::UnpreparedUpgrade => upgrades::run_unprepared_upgrade(testbed).await,
             Kind::Divergence(behaviour) => upgrades::run_divergence(testbed, behaviour).await,
+            Kind::DivergentReplay => upgrades::run_divergent_replay(testbed).await,
             Kind::Reaudit(lie) => reaudit::run_reaudits(testbed, lie).await,
         }
     }

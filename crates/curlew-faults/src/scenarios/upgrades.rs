@@ -24,6 +24,8 @@ const NEXT_VERSION: u8 = ProtocolVersion::LATEST as u8;
 const PREVIOUS_VERSION: u8 = NEXT_VERSION - 1;
 /// How long the load runs after each restart.
 const STEP_DURATION: Duration = Duration::from_millis(300);
+/// The most refreshes that are requested until one has no later snapshot.
+const MAX_REPLAY_ATTEMPT_COUNT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Release {
@@ -61,6 +63,8 @@ pub async fn run_rolling_upgrade(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.restart_nodes(&firms[0]).await?;
     testbed.begin_phase("  a day closes");
     daily::complete_day(testbed, 0, &mut balances).await?;
+    testbed.begin_phase("  both releases reshare");
+    expect_refresh(testbed).await?;
     testbed.begin_phase("  the other firms install");
     install_in_turn(testbed, second_half, Next).await?;
 
@@ -186,6 +190,65 @@ pub async fn run_divergence(testbed: &mut Testbed, behaviour: &str) -> anyhow::R
     run_protocol_command(testbed, &format!("prepare {PREVIOUS_VERSION}")).await.map(drop)
 }
 
+/// f + 1 ledger nodes install a release that replays a stored block differently, and exit.
+pub async fn run_divergent_replay(testbed: &mut Testbed) -> anyhow::Result<()> {
+    let ledger_nodes = testbed.list_nodes(Role::Ledger);
+    let diverging = &ledger_nodes[..=testbed.fault_tolerance];
+    run_protocol_command(testbed, &format!("prepare {NEXT_VERSION}")).await?;
+    testbed.begin_outage("  halted");
+    // A start replays no block before the last snapshot of the node or its peers.
+    for attempt in 1.. {
+        let height = read_greatest_height(&ledger_nodes).await?;
+        testbed.command_line.run_command::<Value>("refresh --wait").await?;
+        if exits_on_replay(testbed, diverging, height).await? {
+            break;
+        }
+        ensure!(attempt < MAX_REPLAY_ATTEMPT_COUNT, "no start replays the refresh");
+        install_release(testbed, diverging, Release::Previous).await?;
+    }
+    expect_exit(diverging, "differs from the certified result").await?;
+
+    // With f nodes down, every block needs the first node, and so does the next digest of the state.
+    let (first, rest) = diverging.split_at(1);
+    install_release(testbed, first, Release::Previous).await?;
+    testbed.begin_phase("  resumed");
+    let interval = ProtocolVersion::LATEST.config().state_digest_interval_blocks;
+    let expected_height = read_greatest_height(first).await? + interval;
+    wait_until(async || {
+        let height = read_greatest_height(first).await?;
+        ensure!(height > expected_height, "the height is {height}, expected {expected_height}");
+        Ok(())
+    })
+    .await?;
+    install_release(testbed, rest, Release::Previous).await?;
+    run_protocol_command(testbed, &format!("prepare {PREVIOUS_VERSION}")).await.map(drop)
+}
+
+/// Restarts `nodes` with a release that diverges at a refresh above `height`. Returns whether all exit.
+async fn exits_on_replay(
+    testbed: &mut Testbed,
+    nodes: &[Node],
+    height: u64,
+) -> anyhow::Result<bool> {
+    stop_for_release(testbed, nodes, Release::Next)?;
+    let paths = Vec::from_iter(nodes.iter().map(|node| node.data_directory().join("behaviour")));
+    paths.iter().try_for_each(|path| std::fs::write(path, format!("divergent-result {height}")))?;
+    // This fails if a node exits before its first probe.
+    drop(testbed.cluster.spawn_nodes(nodes).await);
+    let mut all_exit = true;
+    for node in nodes {
+        all_exit &= wait_until(async || match is_running(node)? {
+            true => {
+                check_probe(node.read_monitoring_address()?, Probe::Readiness).await.map(|()| false)
+            }
+            false => Ok(true),
+        })
+        .await?;
+    }
+    paths.iter().try_for_each(std::fs::remove_file)?;
+    Ok(all_exit)
+}
+
 fn list_firms(testbed: &Testbed) -> anyhow::Result<Vec<Vec<Node>>> {
     let firms = testbed.cluster.genesis().firms.iter();
     firms.map(|firm| testbed.cluster.select_nodes(&[&firm.name])).collect()
@@ -205,6 +268,15 @@ fn get_executable(testbed: &Testbed, release: Release) -> anyhow::Result<PathBuf
 
 async fn run_protocol_command(testbed: &Testbed, arguments: &str) -> anyhow::Result<Value> {
     testbed.command_line.run_command(&format!("protocol {arguments}")).await
+}
+
+/// A refresh must move transactions, and leave none stranded or unverified.
+async fn expect_refresh(testbed: &Testbed) -> anyhow::Result<()> {
+    let output = testbed.command_line.run_command::<Value>("refresh --wait").await?;
+    let counts = ["moved", "stranded", "unverified"]
+        .map(|name| output["campaigns"][0][format!("{name}_transactions")].as_u64());
+    ensure!(matches!(counts, [Some(1..), Some(0), Some(0)]), "the refresh has ended as {output}");
+    Ok(())
 }
 
 async fn expect_refusal(testbed: &Testbed, arguments: &str, expected: &str) -> anyhow::Result<()> {

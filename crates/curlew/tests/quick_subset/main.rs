@@ -76,6 +76,6 @@ async fn rolling_upgrade_keeps_the_promises_through_faults_and_rollbacks() {
 #[cfg(all(feature = "next-protocol", feature = "byzantine"))]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn upgrade_that_is_unprepared_or_diverges_halts_until_its_rollback() {
-    let selection = "upgrade/unprepared,upgrade/divergent-result,upgrade/divergent-state";
+    let selection = "upgrade/unprepared,upgrade/divergent-result,upgrade/divergent-state,upgrade/divergent-replay";
     expect_clean_run_with_firms(selection, 12, 1).await;
 }
