@@ -16,6 +16,11 @@ pub const OPEN_DATE: &str = "2027-01-07";
 /// The suffixes of the files of accepted payments. Only the first is of [`CLOSED_DATE`].
 pub const PAYMENT_FILES: [&str; 4] = ["closed-day", "missing-seat", "retried", "second-policy"];
 
+/// Returns the paths of [`PAYMENT_FILES`] in the workspace.
+pub fn list_payment_files() -> Vec<String> {
+    PAYMENT_FILES.map(|name| format!("fixture/inputs/payments-{name}.csv")).to_vec()
+}
+
 /// Returns the stopped cluster `name`, in a workspace with the link `fixture` to the other files,
 /// and the reservation of its new ports.
 pub fn extract_cluster(name: &str) -> (TestCluster, PortReservation) {

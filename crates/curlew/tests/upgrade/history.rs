@@ -8,10 +8,11 @@ use serde_json::{Value, json};
 
 use crate::fixture::{
     CLOSED_DATE, OPEN_DATE, PAYMENT_FILES, check_accepted_advice, check_answer, check_payments,
-    check_resubmissions, extract_cluster, read_answer, wait_for_holders,
+    check_resubmissions, extract_cluster, list_payment_files, read_answer, wait_for_holders,
 };
 use crate::harness::disks::{list_nodes, prune_blocks};
 use crate::harness::{TestCluster, select_columns, wait_until};
+use crate::stored_records::StoredPayments;
 
 const FIXTURE_SNAPSHOT_COUNT: usize = 2;
 /// The part of a snapshot file that differs between nodes.
@@ -37,6 +38,10 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     let payment_count = read_answer("verdicts").as_array().unwrap().len() + new_payment_count;
     // The refresh would skip a payment that a concurrent repair moves.
     wait_for_holders(&cluster, payment_count);
+    let payments = StoredPayments::read(&cluster);
+    payments.check_files(&cluster, list_payment_files());
+    // Release 0.1.0 kept no totals of a closed date.
+    payments.exclude_date(CLOSED_DATE).check_totals(&cluster);
     let refresh = cluster.run_command("refresh --wait").expect_json();
     let campaign = &refresh["campaigns"][0];
     assert!(campaign["moved_transactions"].as_u64() >= Some(payment_count as u64), "{refresh}");
@@ -214,8 +219,7 @@ fn close_open_day(cluster: &TestCluster) -> usize {
     let get_daily_limit = |currency: &str| if currency == "EUR" { 300_000 } else { 360_000 };
 
     // One total reaches its limit and one exceeds it by a cent, if the stored totals are exact.
-    let mut files =
-        PAYMENT_FILES.map(|name| format!("fixture/inputs/payments-{name}.csv")).to_vec();
+    let mut files = list_payment_files();
     let totals = sum_payments(&files);
     let new_payments = [("m02", "m01", "EUR", 0), ("m03", "m02", "USD", 1)].map(
         |(sender, receiver, currency, excess)| {

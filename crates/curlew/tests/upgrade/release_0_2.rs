@@ -5,11 +5,14 @@ use serde_json::{Value, json};
 
 use crate::fixture::{self, CLOSED_DATE, OPEN_DATE, PAYMENT_FILES, extract_cluster_from};
 use crate::harness::{TestCluster, wait_until};
+use crate::stored_records::StoredPayments;
 
 /// The fixture of release 0.2.0 in the workspace.
 const DIRECTORY: &str = "fixture/../0.2.0";
 /// It has payments, and release 0.2.0 left it open when it closed [`CLOSED_DATE`].
 const SKIPPED_DATE: &str = "2027-01-04";
+/// The date of the payments that preceded the last snapshot.
+const LAST_DATE: &str = "2027-01-08";
 
 fn to_answer_path(name: &str) -> String {
     format!("../../0.2.0/answers/{name}")
@@ -61,6 +64,11 @@ fn busy_cluster_keeps_its_history_and_starts_the_revised_rules() {
     let unmarked = report.iter().filter(|row| row["daily_conservation_marks"].is_null());
     assert_eq!(unmarked.count(), statement_count, "every filed statement counts: {report:?}");
     check_reaudit(&cluster);
+
+    let payments = StoredPayments::read(&cluster);
+    payments.check_files(&cluster, fixture::list_payment_files());
+    cluster.run_command(&format!("day close {LAST_DATE}")).expect_success();
+    payments.check_totals(&cluster);
 }
 
 fn check_certificates(cluster: &TestCluster) {

@@ -1,12 +1,11 @@
 //! A network of release 0.3.0 upgrades after all of its ledger nodes and auditors were killed under load.
 
-use std::collections::BTreeMap;
-
 use curlew::cluster::PortReservation;
 use serde_json::{Value, json};
 
 use crate::fixture::{self, CLOSED_DATE, OPEN_DATE, PAYMENT_FILES, extract_cluster_from};
 use crate::harness::{TestCluster, wait_until};
+use crate::stored_records::StoredPayments;
 
 /// The fixture of release 0.3.0 in the workspace.
 const DIRECTORY: &str = "fixture/../0.3.0";
@@ -113,6 +112,11 @@ fn killed_cluster_finishes_its_payments_jobs_and_days() {
     fixture::wait_for_holders(&cluster, payment_count);
     crate::history::check_reaudit(&cluster, &[2, 3, 5], read_answer);
 
+    let payments = StoredPayments::read(&cluster);
+    let own_files = (DECIDED_FILES.into_iter().chain(["load"]))
+        .map(|name| format!("{DIRECTORY}/inputs/payments-{name}.csv"));
+    payments.check_files(&cluster, own_files.chain(fixture::list_payment_files()));
+
     cluster.write_payments(
         "new.csv",
         &[format!("new,m04,m01,XIMPDEFF,XEXPFRPP,1.00,EUR,{LOAD_DATE}")],
@@ -125,27 +129,5 @@ fn killed_cluster_finishes_its_payments_jobs_and_days() {
     for date in [OPEN_DATE, "2027-01-08", "2027-01-09", LOAD_DATE] {
         cluster.run_command(&format!("day close {date}")).expect_success();
     }
-    check_totals(&cluster, "2027-01-09", &["cut-off"]);
-    check_totals(&cluster, LOAD_DATE, &["load", "leaver"]);
-}
-
-/// Compares what m01 has sent on `date` with the sums of the fixture's `files`.
-fn check_totals(cluster: &TestCluster, date: &str, files: &[&str]) {
-    let sum_cents = |rows: &[Value], key: &str| {
-        let mut totals = BTreeMap::<String, u64>::new();
-        for row in rows {
-            let cents: u64 = row[key].as_str().unwrap().replace('.', "").parse().unwrap();
-            *totals.entry(row["counterparty"].to_string()).or_default() += cents;
-        }
-        totals.retain(|_, cents| *cents > 0);
-        totals
-    };
-    let mut payments = Vec::from_iter(files.iter().flat_map(|name| {
-        let arguments = format!("validate {DIRECTORY}/inputs/payments-{name}.csv --output json");
-        cluster.run_offline(&arguments).expect_rows()
-    }));
-    payments.retain(|payment| payment["member"] == "m01");
-    assert!(!payments.is_empty());
-    let totals = cluster.run_command(&format!("day totals {date} --member m01")).expect_rows();
-    assert_eq!(sum_cents(&totals, "sent"), sum_cents(&payments, "amount"), "{date}");
+    payments.check_totals(&cluster);
 }
