@@ -150,3 +150,28 @@ impl State {
         Some(Event::ShardsClaimed(Box::new(claim)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::Genesis;
+    use curlew_messages::entry::Tag;
+    use curlew_messages::shards::{SessionOpening, create_session_nonce};
+    use curlew_rules::MemberId;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[test]
+    fn claim_records_the_replica_count_from_version_4_on() {
+        let text = include_str!("../../../fixtures/0.3.0/genesis.json");
+        for (version, expected) in [(2, false), (3, false), (4, true)] {
+            let network =
+                Network::new(Genesis { version, ..serde_json::from_str(text).unwrap() }).unwrap();
+            let mut state = Ledger::new(network.clone().into()).state;
+            let nonce = create_session_nonce(0, 3, Tag([0; 16]));
+            let opening = SessionOpening { member: MemberId(0), session: 1, nonce };
+            assert!(state.apply_claim(&network, opening.into()).is_some());
+            assert_eq!(state.members[0].replica_count == 3, expected, "version {version}");
+        }
+    }
+}

@@ -258,3 +258,34 @@ fn repeated_reports_on_all_positions_cost_each_segment_a_bounded_recount() {
         [&[0, 1, 2, 3], &[4, 5, 6, 7], &[0, 1, 8, 9], &[2, 3, 4, 5], &[6, 7], &[]];
     assert_eq!(recounts, expected);
 }
+
+#[test]
+fn write_off_under_version_2_changes_no_tally() {
+    let mut harness = Harness { undecided_batch: Some(1), ..Harness::new() };
+    harness.add_batches(140);
+    harness.finish_segment();
+    let event = MaintenanceEvent::WrittenOff((1..3).collect());
+    let batch_event = Event::WrittenOff { batch: 1, indices: (0..2).collect() };
+    harness.apply_events(vec![Event::Maintenance(event.into()), batch_event]);
+    harness.check_counts(&[]);
+    // A recount would write the tally again, and so change the certified segment.
+    let history = harness.segmented.base().unwrap();
+    let (total, mut stale) = read_certified_total(history).unwrap();
+    let reader = HolderReader::new(harness.segmented.index(), &harness.network, &BTreeSet::new());
+    reader.unwrap().add_changed_ranges(history, &total, &mut stale).unwrap();
+    assert_eq!(stale.take_indices(1), BTreeSet::new());
+}
+
+#[test]
+fn segment_before_version_4_recounts_all_changed_ranges() {
+    let mut harness = Harness::new();
+    harness.add_batches(5 * 132);
+    harness.finish_segment();
+    let (height, finding) =
+        (harness.reference.height() + 1, DiskFinding::Corruption(1..TOTALS_START));
+    let report = DiskReport { auditor: AuditorId(0), nonce: Default::default(), height, finding };
+    harness.apply_events(vec![Event::Maintenance(MaintenanceEvent::DiskRecorded(report).into())]);
+    harness.finish_segment();
+    let (_, mut stale) = read_certified_total(harness.segmented.base().unwrap()).unwrap();
+    assert_eq!(stale.take_indices(1), BTreeSet::new());
+}

@@ -22,6 +22,8 @@ mod round;
 mod services;
 #[path = "../compat/v1/maintenance.rs"]
 pub(crate) mod version_1;
+#[cfg(test)]
+mod version_tests;
 mod write_off;
 
 use std::collections::BTreeMap;

@@ -262,10 +262,7 @@ impl ReplicaAdapter {
         }
         self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
         self.segments.set_history_queries(self.replica.ledger.list_history_queries());
-        if self.replica.ledger.network().protocol_version() < ProtocolVersion::LATEST {
-            let attestations = self.replica.ledger.release_attestations();
-            self.release_attestations.send_replace(attestations.clone());
-        }
+        self.release_attestations.send_replace(self.replica.ledger.release_attestations().clone());
     }
 
     /// The roster is stored and can end rollbacks, so its block must be certified.

@@ -11,6 +11,7 @@ use curlew_messages::maintenance::{Approval, AuditorChange, Departure, Motion};
 use curlew_messages::report::{Acknowledgement, Report};
 use curlew_messages::roster::RosterChange::{self, AddFirm, DrainFirm, RotateLedgerKeys};
 use curlew_messages::shards::SessionOpening;
+use curlew_messages::void::TOMBSTONE_TAG;
 use curlew_messages::witness::ReceiptReport;
 use curlew_messages::{AuditorId, FirmId, IndexSet, NodeId, codec};
 use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, SizeClass, TransactionKind};
@@ -25,6 +26,15 @@ use crate::support::start_simulation;
 
 const FIRM: FirmId = FirmId(1);
 const ROOT: Digest = Digest([1; 32]);
+const TAG: Tag = Tag([0; 16]);
+const TERMS: PublicTerms = PublicTerms {
+    kind: TransactionKind::Payment,
+    currency: Currency(*b"EUR"),
+    settlement_date: SettlementDate(1),
+    size_class: SizeClass::Two,
+};
+const RECORD: TransactionRecord =
+    TransactionRecord { id_tag: TAG, content_tag: TAG, terms: TERMS, commitment: ROOT };
 
 fn create_config(genesis_version: u32, firm_count: usize) -> Config {
     Config { genesis_version, ..Config::new(0, firm_count) }
@@ -41,20 +51,13 @@ fn create_backlog(config: Config, batch_count: u64, size: usize) -> Chain {
         Vec::from_iter(firms.flat_map(|it| chain.fixture.upload_policy(it, 1, 0, &policy)));
     chain.execute_block(0, &uploads);
     assert!(chain.approve_policy(0..config.auditor_counts.len() as u8, 1, 1, &policy).is_some());
-    let (tag, session, members) = (Tag([0; 16]), 1, (0..config.member_count as u8).map(MemberId));
+    let (session, members) = (1, (0..config.member_count as u8).map(MemberId));
     let claim =
-        |member| EntryBody::ShardClaim(SessionOpening { member, session, nonce: tag }.into());
+        |member| EntryBody::ShardClaim(SessionOpening { member, session, nonce: TAG }.into());
     execute_bodies(&mut chain, members.clone().map(claim));
-    let terms = PublicTerms {
-        kind: TransactionKind::Payment,
-        currency: Currency(*b"EUR"),
-        settlement_date: SettlementDate(1),
-        size_class: SizeClass::Two,
-    };
-    let record = TransactionRecord { id_tag: tag, content_tag: tag, terms, commitment: ROOT };
     for sequence in 0..batch_count {
         let submit = |member| {
-            let (sequence_floor, policy_version, records) = (sequence, 1, vec![record; size]);
+            let (sequence_floor, policy_version, records) = (sequence, 1, vec![RECORD; size]);
             EntryBody::Submission(Submission {
                 member,
                 session,
@@ -216,5 +219,27 @@ fn deadline_closes_a_bounded_number_of_batches_from_version_3_on() {
         let count =
             count_closings(&chain.execute_block(0, &chain.create_seals(batches.collect())).events);
         assert!(count > 0 && (count < 500) == is_bounded, "{count} under {genesis_version}");
+    }
+}
+
+#[test]
+fn tombstones_have_their_own_batch_from_version_4_on() {
+    for (genesis_version, expected) in [(3, 1), (4, 2)] {
+        let mut chain = create_backlog(create_config(genesis_version, 7), 0, 0);
+        let submit = |(sequence, content_tag)| {
+            let records = vec![TransactionRecord { content_tag, ..RECORD }];
+            let (member, session, sequence_floor, policy_version) = (MemberId(0), 1, 0, 1);
+            EntryBody::Submission(Submission {
+                member,
+                session,
+                sequence,
+                sequence_floor,
+                policy_version,
+                records,
+            })
+        };
+        let events = execute_bodies(&mut chain, [(0, TAG), (1, TOMBSTONE_TAG)].map(submit));
+        let batch_count = events.iter().filter(|it| matches!(it, Event::Ordered(_))).count();
+        assert_eq!(batch_count, expected, "genesis_version is {genesis_version}");
     }
 }

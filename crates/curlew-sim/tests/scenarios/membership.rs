@@ -226,5 +226,13 @@ fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
         );
         assert!(!may_repeat_loss(lost, firm));
         assert!(!may_repeat_loss(AuditorId(1), network.get_firm(AuditorId(1)).unwrap()));
+
+        // Before the switch, no loss has a record.
+        changes.retain(|it| !matches!(it, RosterChange::StartRevisedRules { .. }));
+        let network = simulation.network().apply_changes(&changes).unwrap();
+        let (leavers, departure) =
+            (vec![network.find_auditor("later").unwrap()], Departure::Loss { is_forced: false });
+        let change = AuditorChange { joiners: Vec::new(), leavers, departure };
+        assert_eq!(change.may_repeat_unrecorded_loss(&network, firm), genesis_version == 2);
     }
 }

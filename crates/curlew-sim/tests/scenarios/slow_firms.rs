@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use curlew_messages::entry::EntryBody;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::lateness::SlowNodes;
 use curlew_messages::liveness::LivenessReport;
@@ -276,4 +276,19 @@ fn seats_of_a_disconnected_holder_go_to_a_substitute_without_a_notice() {
         (0..20).any(|index| simulation.batches()[&1].list_holders(index).contains(&SLOW_AUDITOR))
     );
     assert_clean(simulation);
+}
+
+#[test]
+fn ledger_nodes_report_a_slow_firm_from_version_4_on() {
+    let is_report = |bytes: &[u8]| {
+        matches!(codec::decode(bytes), Ok(Entry { body: EntryBody::Lateness(_), .. }))
+    };
+    for (genesis_version, expected) in [(3, false), (4, true)] {
+        let mut simulation = start_simulation(Config { genesis_version, ..create_config(2) });
+        let nodes = simulation.list_firm_nodes(SLOW_FIRM);
+        simulation.schedule_pauses(&nodes, PausePattern::THROTTLED, 0, 25_000);
+        load_until(&mut simulation, 6000, has_exclusion);
+        let mut entries = simulation.blocks().iter().flat_map(|block| &block.entries);
+        assert_eq!(entries.any(|it| is_report(it)), expected, "{genesis_version}");
+    }
 }

@@ -461,3 +461,13 @@ fn receiver_of_a_voided_payment_sends_the_same_kinds_of_frames_as_an_uninvolved_
     assert_ne!(list_kinds(receiver), list_kinds(MEMBER));
     assert_clean(simulation);
 }
+
+#[test]
+fn gateway_rejects_a_void_before_version_4() {
+    let mut simulation = start_simulation(Config { genesis_version: 3, ..Config::new(0, 7) });
+    let result = simulation.execute_request(GATEWAY, Request::VoidPayments(vec![Tag([1; 16])]));
+    assert!(
+        matches!(&result, Err(Rejection::NotReady(reason)) if reason.contains("no voids")),
+        "{result:?}"
+    );
+}

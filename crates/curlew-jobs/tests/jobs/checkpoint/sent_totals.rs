@@ -126,3 +126,15 @@ fn six_shares_that_agree_on_a_false_sent_total_neither_mislead_nor_compare() {
         assert_eq!(below, above);
     }
 }
+
+#[test]
+fn gateway_asks_for_its_sent_totals_from_version_4_on() {
+    for (genesis_version, expected) in [(3, false), (4, true)] {
+        let mut harness = Harness::start(Config { genesis_version, ..create_config(4, 7) });
+        harness.pay([(GROUP, 1, 5)]);
+        let traffic = record_traffic(&mut harness);
+        harness.run_checkpoint();
+        harness.run_for(5000);
+        assert_eq!(!traffic.borrow().0.is_empty(), expected, "{genesis_version}");
+    }
+}

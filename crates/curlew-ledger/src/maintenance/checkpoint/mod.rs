@@ -429,11 +429,35 @@ fn compute_scan_duration_ms(row_count: u64, attempt_count: u32) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::{POLICY, run_under_each_version};
 
     #[test]
     fn scan_duration_is_zero_for_few_rows_and_falls_with_each_attempt() {
         let attempts = [(MIN_PACED_ROW_COUNT - 1, 0), (100_000, 0), (1 << 21, 0), (1 << 21, 1)];
         let durations_ms = attempts.map(|(rows, index)| compute_scan_duration_ms(rows, index));
         assert_eq!(durations_ms, [0, 1000, MAX_SCAN_DURATION_MS, MAX_SCAN_DURATION_MS / 2]);
+    }
+
+    #[test]
+    fn checkpoint_takes_several_windows_from_version_4_on() {
+        let ranges = run_under_each_version(|Services { checkpoints, days, .. }, context| {
+            [10, 20].into_iter().for_each(|end| checkpoints.windows.seal(end));
+            checkpoints.plan_checkpoint(context, days);
+            checkpoints.task.take().unwrap().plan.positions
+        });
+        assert_eq!(ranges, [1..10, 1..10, 1..20]);
+    }
+
+    #[test]
+    fn write_off_plans_under_the_policy_in_force_from_version_3_on() {
+        let earlier = PolicyId { version: 1, ..POLICY };
+        let policies =
+            run_under_each_version(|Services { checkpoints, days, resharing, .. }, context| {
+                checkpoints.task = Some(checkpoints.create_task(context, days, 1..10, earlier));
+                checkpoints.write_off(context, days, resharing, vec![1], false);
+                checkpoints.task.take().unwrap().plan.policy
+            });
+        assert_eq!(policies, [earlier, POLICY, POLICY]);
     }
 }

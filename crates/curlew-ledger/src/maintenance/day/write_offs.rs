@@ -138,3 +138,30 @@ impl Days {
         (index < batch.terms.len()).then_some((first_position, index))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
+
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    #[test]
+    fn payment_of_a_closed_date_can_be_written_off_from_version_3_on() {
+        let terms = PublicTerms {
+            kind: TransactionKind::Payment,
+            currency: Currency(*b"EUR"),
+            settlement_date: SettlementDate(1),
+            size_class: SizeClass::Two,
+        };
+        let results = run_under_each_version(|services, context| {
+            let Services { write_offs, days, checkpoints, resharing, .. } = services;
+            days.calendar.phases.insert(terms.settlement_date, Phase::Closed);
+            write_offs.blockage.lost.insert(1);
+            let transaction = LostTransaction { position: 1, member: MemberId(0), terms };
+            write_offs.write_off(context, days, checkpoints, resharing, &[transaction]).is_ok()
+        });
+        assert_eq!(results, [false, true, true]);
+    }
+}

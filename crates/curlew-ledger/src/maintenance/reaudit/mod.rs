@@ -228,3 +228,39 @@ fn is_rate_limited(context: &Context<'_>, reaudit: &Reaudit) -> bool {
     let (_, day_count) = get_rate_limit(reaudit.rule_version().rule);
     context.now.time_ms - reaudit.start_time_ms < day_count * DAY_MS
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::codec;
+
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::{POLICY, run_under_each_version};
+
+    #[test]
+    fn baselines_forget_their_lowest_ranges_from_version_4_on() {
+        let rule_version = RuleVersion { rule: Rule::Sanctions, policy: POLICY };
+        let have_baseline =
+            run_under_each_version(|Services { reaudits, resharing, .. }, context| {
+                let baselines = reaudits.baselines.entry(rule_version.rule).or_default();
+                (1..=32_769).for_each(|start| baselines.add_block(&(start..start + 1), 1, start));
+                reaudits.reaudits.push(Reaudit::new(context, rule_version));
+                reaudits.advance(context, resharing);
+                let baselines = &reaudits.baselines[&rule_version.rule];
+                [1..2, 2..3]
+                    .map(|range| baselines.find_baseline(&range, POLICY.version).0.is_some())
+            });
+        assert_eq!(have_baseline, [[true, true], [true, true], [false, true]]);
+    }
+
+    #[test]
+    fn expired_payments_are_counted_without_a_reaudit_from_version_3_on() {
+        let have_query = run_under_each_version(|Services { reaudits, resharing, .. }, context| {
+            let empty_length = codec::compute_length(context.history_queries);
+            resharing.retained_start = context.next_position;
+            reaudits.advance(context, resharing);
+            codec::compute_length(context.history_queries) > empty_length
+        });
+        assert_eq!(have_query, [false, true, true]);
+    }
+}

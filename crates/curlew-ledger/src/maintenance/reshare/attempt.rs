@@ -466,3 +466,72 @@ impl Attempt {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::maintenance::Losses;
+
+    use super::super::{Access, CheckpointProgress, Scope};
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    /// Returns the rows that move as unverified if all auditors post `stored` and `tag_results` for position 1.
+    fn count_unverified(stored: Stored, tag_results: TagResults) -> [u64; 3] {
+        run_under_each_version(|Services { resharing, .. }, context| {
+            let (id, job) = (resharing.refresh(context), JobId(1));
+            let (campaign, task) =
+                (&resharing.campaigns[&id], ReshareTask::new(1..2, Default::default()));
+            let start = campaign.create_start(&task, &resharing.losses, 1);
+            let (mut attempt, _) =
+                Attempt::start(context, job, campaign, task, start, &resharing.suspects);
+            attempt.assignment.positions = stored.tagged.clone();
+            attempt.assignment.seed = Some(Digest([0; 32]));
+            let posts = context.network.auditors().map(|id| (id, stored.clone())).collect();
+            let results = context.network.auditors().map(|id| (id, tag_results.clone())).collect();
+            let seats = NewSeats::new(context, job, &attempt.assignment, &posts);
+            attempt
+                .commit_rows(context, job, &seats, &posts, &stored.tagged, &results)
+                .unverified_count
+        })
+    }
+
+    #[test]
+    fn retry_of_missing_seats_yields_only_to_a_checkpoint_from_version_3_on() {
+        let job_counts = run_under_each_version(|Services { resharing, .. }, context| {
+            let id = resharing.start_campaign(
+                context,
+                Purpose::MissingSeats,
+                Scope::default(),
+                Losses::default(),
+            );
+            let campaign = resharing.campaigns.get_mut(&id).unwrap();
+            let mut task = ReshareTask::new(1..2, Default::default());
+            (task.retry.attempt_count, campaign.running_job_count) = (1, 1);
+            let ranges = vec![task.range.clone()];
+            let job = context.start_job(Access::Write, ranges.clone()).unwrap();
+            let start = campaign.create_start(&task, &resharing.losses, 1);
+            let attempt = Attempt::start(context, job, campaign, task, start, &resharing.suspects);
+            resharing.attempts.add_job(context, job, attempt);
+            assert_eq!(context.start_job(Access::Read, ranges), None);
+            resharing.start_priority_jobs(context, CheckpointProgress::Idle);
+            resharing.attempts.job_count()
+        });
+        assert_eq!(job_counts, [0, 1, 1]);
+    }
+
+    #[test]
+    fn conflicting_row_with_a_failed_tag_moves_only_under_version_2() {
+        let row = PositionSet::from_ascending(&[1]);
+        let stored = Stored { tagged: row.clone(), ..Stored::default() };
+        let results = TagResults { conflicting: row.clone(), failed: row, ..TagResults::default() };
+        assert_eq!(count_unverified(stored, results), [1, 0, 0]);
+    }
+
+    #[test]
+    fn row_whose_tag_check_has_no_result_stays_from_version_4_on() {
+        let row = PositionSet::from_ascending(&[1]);
+        let stored = Stored { tagged: row.clone(), unverified: row, ..Stored::default() };
+        assert_eq!(count_unverified(stored, TagResults::default()), [1, 1, 0]);
+    }
+}

@@ -462,3 +462,54 @@ impl Campaign {
         self.retries.push(task);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    /// Returns a checkpoint's request for 100 positions, and its only task.
+    fn create_request(context: &Context<'_>) -> (Campaign, ReshareTask) {
+        let (ranges, deadline) =
+            (Vec::from_iter(Some(1..101)), Some((u64::MAX, RepairMode::Normal)));
+        let scope = Scope { ranges, max_holder_count: 6, deadline, ..Scope::default() };
+        let mut campaign =
+            Campaign::new(context, CampaignId(1), Purpose::Request, scope, Losses::default(), 6);
+        let task = campaign.untried.pop_front().unwrap();
+        (campaign, task)
+    }
+
+    #[test]
+    fn fast_jobs_widen_the_window_beyond_four_from_version_4_on() {
+        let job_counts = run_under_each_version(|_, context| {
+            let (mut campaign, _) = create_request(context);
+            let progress = Progress {
+                is_complete: true,
+                is_full: true,
+                moved_count: 100,
+                ..Progress::default()
+            };
+            (0..20).for_each(|_| {
+                campaign.record_progress(context, create_request(context).1, &progress)
+            });
+            campaign.window.get_job_count()
+        });
+        assert_eq!(job_counts, [4, 4, 16]);
+    }
+
+    #[test]
+    fn exclusion_in_a_request_has_no_backoff_from_version_4_on() {
+        let have_backoff = run_under_each_version(|_, context| {
+            let (mut campaign, mut task) = create_request(context);
+            let named_firms = [(FirmId(0), 4)].into();
+            let progress = Progress { exception_count: 1, named_firms, ..Progress::default() };
+            for _ in 0..2 {
+                campaign.record_progress(context, task, &progress);
+                task = campaign.retries.pop().unwrap();
+            }
+            assert_eq!(task.details.strategy, Strategy::ExcludeFirm(FirmId(0)));
+            task.retry.due_ms > context.now.time_ms
+        });
+        assert_eq!(have_backoff, [true, true, false]);
+    }
+}

@@ -207,3 +207,80 @@ impl Resharing {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    const AUDITOR: AuditorId = AuditorId(0);
+    const DISTANT_RANGES: [Range<u64>; 2] = [10..20, 1 << 25..(1 << 25) + 10];
+
+    fn count_ranges(ranges: &[Range<u64>]) -> usize {
+        ranges.iter().filter(|range| !range.is_empty()).count()
+    }
+
+    #[test]
+    fn distant_repairs_keep_separate_ranges_from_version_4_on() {
+        let counts = run_under_each_version(|Services { resharing, .. }, context| {
+            let repair =
+                resharing.start_corruption_campaign(context, AUDITOR, DISTANT_RANGES.into());
+            let (all, deadline) = (1..context.next_position, (0, RepairMode::Normal));
+            let request =
+                resharing.prioritize_corruption_repair(context, AUDITOR, &[all], &[], deadline);
+            DISTANT_RANGES
+                .into_iter()
+                .for_each(|it| resharing.record_missing_seats(context.network, it));
+            let get_ranges = |id| resharing.campaigns[&id].scope.ranges.clone();
+            [
+                get_ranges(repair),
+                get_ranges(request.unwrap()),
+                resharing.missing_seats.take_ranges(),
+            ]
+            .map(|ranges| count_ranges(&ranges))
+        });
+        assert_eq!(counts, [[1; 3], [1; 3], [2; 3]]);
+    }
+
+    #[test]
+    fn deferred_and_stranded_corruption_keep_separate_ranges_from_version_4_on() {
+        let counts = run_under_each_version(|Services { resharing, .. }, context| {
+            DISTANT_RANGES.into_iter().for_each(|it| resharing.record_corruption(AUDITOR, it));
+            let (all, deadline) = (1..context.next_position, (0, RepairMode::Normal));
+            let request =
+                resharing.prioritize_corruption_repair(context, AUDITOR, &[all], &[], deadline);
+            let mut campaign = resharing.campaigns.remove(&request.unwrap()).unwrap();
+            let request_count = count_ranges(&campaign.scope.ranges);
+            (campaign.status.purpose, campaign.status.stranded_count) =
+                (Purpose::Corruption(AUDITOR), 1);
+            campaign.scope.ranges = DISTANT_RANGES.into();
+            resharing.record_stranded_corruption(context, &campaign);
+            let stranded = resharing.stranded_corruption.ranges.get(&AUDITOR);
+            (request_count, stranded.map(|ranges| count_ranges(ranges)))
+        });
+        assert_eq!(counts, [(1, None), (1, Some(1)), (2, Some(2))]);
+    }
+
+    #[test]
+    fn repair_of_four_lost_firms_is_unconfirmed_from_version_4_on() {
+        let counts = run_under_each_version(|Services { resharing, .. }, context| {
+            (0..4).for_each(|id| resharing.losses.insert(AuditorId(id), 1));
+            resharing.record_unconfirmed_repairs(context);
+            resharing.unconfirmed_repairs.len()
+        });
+        assert_eq!(counts, [0, 0, 4]);
+    }
+
+    #[test]
+    fn repair_of_corruption_gets_an_early_pass_during_a_loss_from_version_4_on() {
+        let pass_counts = run_under_each_version(|Services { resharing, .. }, context| {
+            resharing.record_loss(context, vec![AuditorId(1)], 1);
+            let id = resharing.start_corruption_campaign(context, AUDITOR, DISTANT_RANGES.into());
+            let pass_length = resharing.campaigns[&id].status.position_count;
+            resharing.start_due_campaigns(context);
+            resharing.campaigns[&id].status.position_count / pass_length
+        });
+        assert_eq!(pass_counts, [1, 1, 2]);
+    }
+}

@@ -65,3 +65,19 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    #[test]
+    fn payments_start_the_pacing_from_version_4_on() {
+        let idle_times_ms = run_under_each_version(|_, context| {
+            let mut pacer = Pacer::default();
+            pacer.record_block(context);
+            pacer.idle_ms
+        });
+        assert_eq!(idle_times_ms, [0, 0, IDLE_TIMEOUT_MS]);
+    }
+}

@@ -302,3 +302,22 @@ fn list_short_rows(
             is_lost: usize::from(max_count) < THRESHOLD,
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    #[test]
+    fn unclaimed_position_can_be_a_refused_one_from_version_3_on() {
+        let lost_counts = run_under_each_version(|services, context| {
+            let mut census = Census::new(&services.checkpoints);
+            let inputs =
+                Inputs { totals: 0..0, flows: 1..3, skipped: PositionSet::default(), row_count: 1 };
+            let row = ShortRow { position: 1, has_claim: false, is_lost: true };
+            census.add_short_flows(context, inputs, [row].into_iter());
+            census.blockage.lost.len()
+        });
+        assert_eq!(lost_counts, [1, 0, 0]);
+    }
+}

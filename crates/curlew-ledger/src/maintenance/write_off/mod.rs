@@ -147,3 +147,21 @@ impl WriteOffs {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    #[test]
+    fn remaining_loss_outlasts_a_new_plan_from_version_3_on() {
+        let have_census =
+            run_under_each_version(|Services { write_offs, checkpoints, .. }, context| {
+                write_offs.blockage.lost.insert(1);
+                write_offs.advance(context, checkpoints, &Losses::default());
+                write_offs.census.is_some() || write_offs.is_repeating_census()
+            });
+        assert_eq!(have_census, [false, true, true]);
+    }
+}

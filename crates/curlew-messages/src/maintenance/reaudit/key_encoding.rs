@@ -14,14 +14,38 @@ impl KeyEncodingStart {
     /// A roster from before release 0.4.0 has only earlier transactions, so the verdicts and certificates
     /// that those releases recorded have the mark too.
     pub fn from_network(network: &Network) -> Self {
-        let current = network.protocol().key_encoding.max(KeyEncoding::V4);
-        let version =
-            ProtocolVersion::ALL.into_iter().find(|it| it.config().key_encoding == current);
-        Self(version.and_then(|it| network.get_first_position(it)).unwrap_or(u64::MAX))
+        const {
+            assert!(
+                matches!(ProtocolVersion::LATEST.config().key_encoding, KeyEncoding::V4),
+                "the marks must end at the version of a later key encoding once that is in force"
+            )
+        };
+        Self(network.get_first_position(ProtocolVersion::V4).unwrap_or(u64::MAX))
     }
 
     /// Whether a re-audit of `rule` at `position` has the mark `earlier_key_encoding`.
     pub fn is_marked(self, rule: Rule, position: u64) -> bool {
         rule == Rule::Sanctions && position < self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Genesis;
+
+    #[test]
+    fn encoding_and_mark_of_a_position_follow_its_version() {
+        let text = include_str!("../../../../../fixtures/0.3.0/genesis.json");
+        for (version, expected) in [
+            (2, (KeyEncoding::V2, true)),
+            (3, (KeyEncoding::V3, true)),
+            (4, (KeyEncoding::V4, false)),
+        ] {
+            let network =
+                Network::new(Genesis { version, ..serde_json::from_str(text).unwrap() }).unwrap();
+            let is_marked = KeyEncodingStart::from_network(&network).is_marked(Rule::Sanctions, 1);
+            assert_eq!((network.get_key_encoding(1), is_marked), expected, "version {version}");
+        }
     }
 }

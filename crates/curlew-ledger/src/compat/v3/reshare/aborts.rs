@@ -138,6 +138,7 @@ impl Attempt {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::maintenance::version_tests::run_under_each_version;
 
     /// Returns the time of the first of `aborts`, each a time in seconds and `has_outage`, that times out.
     fn find_timeout(aborts: impl IntoIterator<Item = (u64, bool)>) -> Option<u64> {
@@ -166,5 +167,16 @@ mod tests {
     #[test]
     fn timeout_needs_the_abort_limit() {
         assert_eq!(find_timeout([0, 100, 200].map(|time_s| (time_s, false))), Some(200));
+    }
+
+    #[test]
+    fn aborts_count_only_under_version_3_and_outages_until_then() {
+        let actual = run_under_each_version(|_, context| {
+            let mut task = ReshareTask::new(1..2, Default::default());
+            let (claims, links) =
+                (Claims::new(), context.fault_table.links.list_broken(JobId(1), &[].into()));
+            (counts_aborts(context), record_outages(context, &mut task, &claims, &links).1)
+        });
+        assert_eq!(actual, [(false, true), (true, true), (false, false)]);
     }
 }

@@ -40,6 +40,15 @@ fn plan_job(
 ) -> Assignment {
     let mut claims: Claims = authors.map(|id| (id, PositionSet::default())).collect();
     claims.values_mut().take(FIRM_COUNT).for_each(|claim| *claim = positions.clone());
+    plan_claims(network, claims, &[]).0
+}
+
+/// Plans a job of [`RANGE`] with `claims`, in which the auditors `corrupt` have reported corrupt rows.
+fn plan_claims(
+    network: &Network,
+    claims: Claims,
+    corrupt: &[AuditorId],
+) -> (Assignment, Option<Plan>) {
     let planner = Planner {
         expected: network.auditors().collect(),
         selector: Selector {
@@ -58,14 +67,14 @@ fn plan_job(
         repetition: DrainRepetition::default(),
     };
     let bounds = ClaimBounds { has_unacknowledged_seats: false, liar_count: 2 };
-    let faults = KnownFaults { suspects: &Suspects::default(), corrupt: &[], bounds };
+    let faults = KnownFaults { suspects: &Suspects::default(), corrupt, bounds };
     let mut task = ReshareTask::new(RANGE, ReshareDetails::new(COMMITTEE_SIZE as u8));
     let mut state = Ledger::new(network.clone().into()).state;
-    let mut assignment = Assignment::default();
+    let mut result = Default::default();
     state.maintenance.run_step(&state.describe_main_path(network), |_, context| {
-        assignment = planner.create_plan(context, JobId(1), &mut task, claims, faults).0;
+        result = planner.create_plan(context, JobId(1), &mut task, claims, faults);
     });
-    assignment
+    result
 }
 
 fn list_seats(network: &Network, excluded: &[AuditorId], positions: &PositionSet) -> PositionSet {
@@ -121,5 +130,20 @@ fn job_of_few_receivers_is_split_from_version_3_on() {
     for (network, expected) in [(network.to_genesis_version(), false), (network, true)] {
         let is_split = plan_job(&network, network.auditors(), &claimed).positions != claimed;
         assert_eq!(is_split, expected, "version {}", network.protocol_version());
+    }
+}
+
+#[test]
+fn plan_bounds_the_claims_of_corrupt_auditors_from_version_3_on() {
+    let network = create_network(12);
+    let claimed: PositionSet = RANGE.filter(|it| it.count_ones() % 2 == 0).collect();
+    let corrupt = Vec::from_iter(network.auditors().take(50));
+    for (network, expected) in [(network.to_genesis_version(), false), (network, true)] {
+        let mut claims: Claims =
+            network.auditors().map(|id| (id, PositionSet::default())).collect();
+        claims.extend(corrupt.iter().map(|&id| (id, claimed.clone())));
+        let plan = plan_claims(&network, claims, &corrupt).1.unwrap();
+        let has_dropped_claim = plan.partial_claims.iter().any(|(_, claim)| claim.is_empty());
+        assert_eq!(has_dropped_claim, expected, "version {}", network.protocol_version());
     }
 }
