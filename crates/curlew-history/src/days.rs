@@ -113,6 +113,10 @@ pub(crate) fn check_late_submissions(facts: &Facts<'_>, report: &mut Report) {
     }
     for (&(member, payment_id), history) in &facts.payments {
         let is_late = |(time, record): &(Interval, &PaymentRecord)| {
+            // Parsing a payment derives its screening keys, which is slow.
+            if closing_times.values().all(|&closing_ms| closing_ms >= time.start_ms) {
+                return false;
+            }
             let date = record.to_payment(&facts.members).map(|payment| payment.settlement_date);
             let closing_ms = date.ok().and_then(|date| closing_times.get(&date));
             closing_ms.is_some_and(|&closing_ms| closing_ms < time.start_ms)

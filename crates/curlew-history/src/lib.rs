@@ -17,7 +17,8 @@ mod totals;
 mod verdicts;
 mod voids;
 
-use std::fmt;
+use std::panic::resume_unwind;
+use std::{fmt, thread};
 
 use facts::Facts;
 pub use facts::HistoryError;
@@ -144,6 +145,22 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    fn add_part(&mut self, part: Self) {
+        self.violations.extend(part.violations);
+        self.payment_count += part.payment_count;
+        self.transaction_count += part.transaction_count;
+        self.evaluated_count += part.evaluated_count;
+        self.refused_count += part.refused_count;
+        self.voided_count += part.voided_count;
+        self.ended_id_count += part.ended_id_count;
+        self.listing_count += part.listing_count;
+        self.certificate_count += part.certificate_count;
+        self.advice_count += part.advice_count;
+        self.daily_verdict_count += part.daily_verdict_count;
+        self.total_count += part.total_count;
+        self.reaudit_verdict_count += part.reaudit_verdict_count;
+    }
+
     fn add_violation(&mut self, promise: Promise, description: String) {
         self.violations.push(Violation { promise, description });
     }
@@ -157,27 +174,49 @@ impl Report {
 pub fn check_history(records: &[Record]) -> Result<Report, HistoryError> {
     let facts = Facts::collect(records)?;
     let mut report = Report::default();
-    payments::check_states(&facts, &mut report);
-    voids::check_finality(&facts, &mut report);
-    voids::check_causes(&facts, &mut report);
-    payments::check_unclaimed_transactions(&facts, &mut report);
-    verdicts::check_agreement(&facts, &mut report);
-    verdicts::check_outcomes(&facts, &mut report);
-    verdicts::check_certificates(&facts, &mut report);
-    let payments = facts.list_accepted_payments();
-    let counted = facts.remove_voided_payments(payments.clone());
-    days::check_daily_verdicts(&facts, &counted, &mut report);
-    totals::check_totals(&facts, &counted, &mut report);
-    days::check_late_submissions(&facts, &mut report);
-    days::check_exposure_deadlines(&facts, &counted, &mut report);
-    reaudits::check_reaudits(&facts, &payments, &mut report);
-    repairs::check_holder_counts(&facts, &mut report);
-    repairs::check_minimum_holders(&facts, &mut report);
-    listings::check_times(&facts, &mut report);
-    listings::check_listings(&facts, &mut report);
-    listings::check_streams(&facts, &mut report);
-    payments::check_positions(&facts, &mut report);
-    advices::check_advices(&facts, &mut report);
-    timeliness::check_deadlines(&facts, &mut report);
+    thread::scope(|scope| {
+        let facts = &facts;
+        let threads = CHECKS.map(|check| {
+            scope.spawn(move || {
+                let mut part = Report::default();
+                check(facts, &mut part);
+                part
+            })
+        });
+        for thread in threads {
+            report.add_part(thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        }
+    });
     Ok(report)
+}
+
+/// Each runs on its own thread, since one pass over millions of payments takes up to a minute.
+const CHECKS: [fn(&Facts<'_>, &mut Report); 17] = [
+    payments::check_states,
+    voids::check_finality,
+    voids::check_causes,
+    payments::check_unclaimed_transactions,
+    verdicts::check_agreement,
+    verdicts::check_outcomes,
+    verdicts::check_certificates,
+    check_later_jobs,
+    days::check_late_submissions,
+    repairs::check_holder_counts,
+    repairs::check_minimum_holders,
+    listings::check_times,
+    listings::check_listings,
+    listings::check_streams,
+    payments::check_positions,
+    advices::check_advices,
+    timeliness::check_deadlines,
+];
+
+/// Checks the re-audits, daily verdicts and totals, which all need the accepted payments.
+fn check_later_jobs(facts: &Facts<'_>, report: &mut Report) {
+    let payments = facts.list_accepted_payments();
+    reaudits::check_reaudits(facts, &payments, report);
+    let counted = facts.remove_voided_payments(payments);
+    days::check_daily_verdicts(facts, &counted, report);
+    totals::check_totals(facts, &counted, report);
+    days::check_exposure_deadlines(facts, &counted, report);
 }

@@ -10,5 +10,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let report = check_history(&records).map_err(|error| error.to_string())?;
     report.violations.iter().for_each(|violation| println!("{violation}"));
     println!("{report}");
+    // Freeing the records of millions of payments takes many seconds.
+    std::mem::forget(records);
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

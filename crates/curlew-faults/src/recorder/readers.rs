@@ -9,7 +9,6 @@ use curlew_client::api::{ProblemKind, VerdictPage, VerdictQuery, VerdictStreamQu
 use curlew_client::{Client, ClientError};
 use curlew_history::Event;
 use curlew_messages::certificate::{Claims, TransactionCertificate};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -125,7 +124,7 @@ impl Recorder {
     /// Reads the whole listing from each reader, looks payments up, submits some again, and gets
     /// certificates from the sender and from a reader. With `only_client_index`, that client is the
     /// only reader and sender.
-    pub async fn read_back(&self, only_client_index: Option<usize>) {
+    pub async fn read_back(self: &Arc<Self>, only_client_index: Option<usize>) {
         let readers =
             only_client_index.map_or(self.list_readers(), |index| vec![&self.clients[index]]);
         // The load may continue, and a reader owes a certificate only for a verdict that it has
@@ -134,8 +133,11 @@ impl Recorder {
         payments.retain(|(_, payment)| self.is_honest(&self.clients[payment.client_index]));
         let last_position = payments.iter().filter_map(|(_, p)| p.state.get_position()).max();
         payments.retain(|(_, p)| only_client_index.is_none_or(|index| p.client_index == index));
-        let listings = readers.iter().map(|client| self.read_whole_listing(client, last_position));
-        let mut results = join_all(listings).await;
+        let listings = JoinSet::from_iter(readers.iter().map(|&client| {
+            let (recorder, client) = (self.clone(), client.clone());
+            async move { recorder.read_whole_listing(&client, last_position).await }
+        }));
+        let mut results = listings.join_all().await;
         let sample_payments = |max_count: usize| {
             stream::iter(
                 payments.iter().copied().step_by(payments.len().div_ceil(max_count).max(1)),
