@@ -138,6 +138,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Screening keys and input files](screening-keys.md)
 - [Name variants, exemptions and larger size classes](name-variants.md)
 - [Identifiers and names within a value](candidate-keys.md)
+- [Marking the matches that rest on a guess](ambiguous-matches.md)
 - [The business day of a camt.053](statement-days.md)
 - [camt.053 statements of several days](statement-periods.md). **Superseded in part:** the inference of days; see [statement-days](statement-days.md).
 - [A resent transaction, and what earlier releases did not store](uetr-ids.md)

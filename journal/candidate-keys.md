@@ -117,7 +117,7 @@ the failure is right, so only other input can clear them. No timer or state came
 | Mark that failure | Not built. A verdict is public, so the mark would show how a party is written. |
 | Any `PrvtId` declares a person | Not built. It can hold a customer number, which a company has too. |
 | **A date of birth or a personal document declares one** | Chosen. The reader drops the comma if that changes no other key, so the record needs no new field, and the content equals that of earlier releases. |
-| **The rest fails, and `policy set`, `screen` and `check` say why** | Chosen, as a bound. |
+| **The rest fails, and `policy set`, `screen` and `check` say why** | Chosen at first. The failure is now [marked](ambiguous-matches.md) for whoever has the parties. |
 
 Names that no rule was written for, each set as one plain list. The queries are its names without one inner word, so they bound no rate of real payments.
 

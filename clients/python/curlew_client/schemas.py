@@ -56,9 +56,12 @@ class Verdicts(TypedDict):
     sanctions: Verdict
     well_formed: Verdict
 
+SanctionsMatch = Literal["unambiguous", "unclassified", "ambiguous"]
+
 class LatestReaudit(TypedDict):
     earlier_key_encoding: bool
     policy_version: int
+    sanctions_match: NotRequired[SanctionsMatch | None]
     stored_keys_only: bool
     unauthenticated: bool
     unverified: bool
@@ -75,6 +78,7 @@ class AdviceReceipt(Verdicts):
     policy_version: int
     position: int
     reaudits: NotRequired[LatestReaudits]
+    sanctions_match: NotRequired[SanctionsMatch | None]
     unbound_id: NotRequired[bool]
 
 class AdviceReceiptOutcome(TypedDict):
@@ -141,6 +145,7 @@ class PaymentCheck(TypedDict):
     payment_id: str
     policy_version: int
     sanctions: Verdict
+    sanctions_match: NotRequired[SanctionsMatch | None]
     unstored_key_count: int
 
 class PaymentCheckOutcome(TypedDict):
@@ -163,6 +168,7 @@ class PaymentResult(PaymentState):
     earlier_release: NotRequired[bool]
     payment_id: str
     problem: NotRequired[Problem | None]
+    sanctions_match: NotRequired[SanctionsMatch | None]
 
 class PaymentLookup(PaymentResult):
     reaudits: NotRequired[LatestReaudits]
@@ -203,6 +209,7 @@ class Transaction(TypedDict):
     policy_version: int
     position: int
     reaudits: NotRequired[LatestReaudits]
+    sanctions_match: NotRequired[SanctionsMatch | None]
     settlement_date: NotRequired[str | None]
     time: NotRequired[str | None]
     verdicts: Verdicts

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Finality, LatestReaudits, PaymentRecord, Problem, ProblemKind, Verdicts};
+use crate::{
+    Finality, LatestReaudits, PaymentRecord, Problem, ProblemKind, SanctionsMatch, Verdicts,
+};
 
 /// The format version of an [`Advice`] with a certificate.
 pub const ADVICE_VERSION: u32 = 2;
@@ -75,6 +77,9 @@ pub struct AdviceReceipt {
     /// advice can have a `fail`.
     #[serde(flatten)]
     pub verdicts: Verdicts,
+    /// Present exactly if `sanctions` fails: whether that rests on a guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
     /// Credit the payment only if this is `final`. After `voidable`, repeat the request with the same
     /// `idempotency_key`. The advice of a voided payment gets a problem in place of a receipt.
     #[serde(default)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Verdict;
+use crate::{SanctionsMatch, Verdict};
 
 /// The parameters of a check.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -26,11 +26,14 @@ pub struct PaymentCheck {
     pub counterparty_limit: Verdict,
     /// Whether no named party is listed.
     pub sanctions: Verdict,
+    /// Present exactly if `sanctions` fails: whether that rests on a guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
     /// The fields that match the sanctions list. An element of an array has its index from 0, as in
     /// `other_names[1]`.
     pub matched_fields: Vec<String>,
-    /// Those of `matched_fields` that match only if the word before a comma is a whole name. It may instead be
-    /// the family name of an unlisted person, as in `Castillo, Maria`.
+    /// Those of `matched_fields` whose match is `ambiguous`, as that of `Castillo, Maria` with a listed
+    /// `Castillo S.A.` is.
     pub ambiguous_fields: Vec<String>,
     /// The readings of the parties that do not fit in the payment's size class. The first verdict covers
     /// them, and a re-audit does not.

@@ -25,7 +25,9 @@ pub use advice::{
     COMPACT_ADVICE_VERSION,
 };
 pub use check::{CheckQuery, PaymentCheck};
-pub use curlew_rules::{DayStatus, Finality, PaymentRecord, ReauditRule, StatementRecord};
+pub use curlew_rules::{
+    DayStatus, Finality, PaymentRecord, ReauditRule, SanctionsMatch, StatementRecord,
+};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
     DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,

@@ -1,6 +1,6 @@
 //! A page of the listing as a gateway reads it from its index, before members get their names.
 
-use curlew_rules::{Currency, Finality, MemberId, Outcome, SettlementDate};
+use curlew_rules::{Currency, Finality, MemberId, Outcome, SanctionsMatch, SettlementDate};
 use jiff::Timestamp;
 
 use crate::{LatestReaudits, Transaction, Verdict, Verdicts};
@@ -72,6 +72,7 @@ impl ListedTransaction {
             member,
             policy_version,
             verdicts,
+            sanctions_match: SanctionsMatch::select_mark(verdicts.to_outcome(), || None),
             finality: self.finality,
             reaudits,
             settlement_date,

@@ -1,6 +1,6 @@
 //! Submission parameters and payment states.
 
-use curlew_rules::{Finality, Outcome};
+use curlew_rules::{Finality, Outcome, SanctionsMatch};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -300,6 +300,10 @@ pub struct PaymentResult {
     #[serde(flatten)]
     #[schema(value_type = StateDocument)]
     pub state: PaymentState,
+    /// Present exactly if `sanctions` fails: whether that rests on a guess. A lookup has no parties, so it gives
+    /// `unclassified`, as does a submission whose payment has another policy than the latest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
     /// Present if the payments of an earlier release allow no full comparison. The submitted payment repeats one
     /// in all that was stored then, or it has a UETR and may repeat one under another `payment_id`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -328,6 +332,9 @@ pub struct PaymentUpdate {
     /// The progress of the payment.
     #[schema(value_type = StateDocument)]
     pub state: PaymentState,
+    /// As in the result of a submission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
     /// As in the result of a submission.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub earlier_release: bool,
@@ -419,6 +426,7 @@ mod tests {
                 state,
                 problem: None,
                 earlier_release: true,
+                sanctions_match: Some(SanctionsMatch::Ambiguous),
             };
             let text = serde_json::to_string(&expected).unwrap();
             assert_eq!(serde_json::from_str::<PaymentResult>(&text).unwrap(), expected);

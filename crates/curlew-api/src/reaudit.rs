@@ -4,7 +4,7 @@ use curlew_rules::ReauditRule;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Verdict;
+use crate::{SanctionsMatch, Verdict};
 
 /// The progress of the re-audit of one rule under one policy version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -70,6 +70,9 @@ pub struct ReauditVerdict {
     /// Whether this is a pass of `sanctions`, which covers the keys that fitted in the payment's size class.
     /// The sender can screen every reading of the parties with `curlew screen`.
     pub stored_keys_only: bool,
+    /// `unclassified` if this is a failure of `sanctions`, which may rest on a guess. `curlew check` classifies it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
 }
 
 /// The verdict of one rule under the highest policy version that a transaction was re-audited under.
@@ -93,6 +96,9 @@ pub struct LatestReaudit {
     #[serde(default)]
     #[schema(required)]
     pub stored_keys_only: bool,
+    /// `unclassified` if this is a failure of `sanctions`, which may rest on a guess. `curlew check` classifies it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
 }
 
 /// The latest re-audit verdicts of a transaction. A rule without one is absent.

@@ -1,6 +1,6 @@
 //! Verdicts and their listing in ledger order.
 
-use curlew_rules::{Currency, Finality, MemberId, Outcome, SettlementDate};
+use curlew_rules::{Currency, Finality, MemberId, Outcome, SanctionsMatch, SettlementDate};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -97,6 +97,9 @@ pub struct Transaction {
     pub policy_version: u64,
     /// The results of the rules under `policy_version`.
     pub verdicts: Verdicts,
+    /// `unclassified` if `sanctions` fails, since a listing has no parties. The failure may rest on a guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanctions_match: Option<SanctionsMatch>,
     /// Whether the payment counts toward the daily totals, at the time of the read.
     #[serde(default)]
     #[schema(required)]

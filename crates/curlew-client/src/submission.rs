@@ -91,7 +91,7 @@ impl Client {
     }
 
     /// Submits `payments` as [`Self::stream_submission`] does, and returns the state or the problem of each,
-    /// in the same order, once all satisfy `wait`.
+    /// in the same order, once all satisfy `wait`. Only the stream has the marks, such as `sanctions_match`.
     pub async fn submit_payment_items(
         &self,
         payments: impl Into<Arc<[PaymentRecord]>>,
@@ -173,13 +173,14 @@ impl Submission {
             ClientError::Connection("the response ended before every payment finished".into())
         })?;
         let mut changes = Vec::with_capacity(updates.len());
-        for PaymentUpdate { index, state, mut problem, earlier_release } in updates {
+        for mut update in updates {
+            let PaymentUpdate { index, state, .. } = update;
             let index = *attempt.indices.get(index).ok_or_else(|| {
                 ClientError::from_response(format!("payment index {index} is out of range"))
             })?;
             if self.record_state(index, state) {
-                problem.iter_mut().for_each(|problem| problem.index = Some(index));
-                changes.push(PaymentUpdate { index, state, problem, earlier_release });
+                update.problem.iter_mut().for_each(|problem| problem.index = Some(index));
+                changes.push(PaymentUpdate { index, ..update });
             }
         }
         self.attempt = Some(attempt);

@@ -9,8 +9,8 @@ use curlew_api::{
     ReauditSummary, Revision, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
-    Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
-    SentTotals, SettlementDate,
+    Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError,
+    PaymentRecord, Policy, SanctionsMatch, SentTotals, SettlementDate,
 };
 use tokio::sync::watch;
 
@@ -74,6 +74,16 @@ pub struct AdviceProof {
     pub inclusion: Vec<u8>,
 }
 
+/// An advice for a payment that this gateway's member receives.
+pub struct PresentedAdvice {
+    /// The payment as the advice has it.
+    pub record: PaymentRecord,
+    /// The content of `record`.
+    pub payment: Payment,
+    /// What ties it to the ledger.
+    pub proof: AdviceProof,
+}
+
 /// The result of a valid advice.
 pub struct VerifiedAdvice {
     /// Whether this is the first valid presentation of the position, or a retry of that one.
@@ -82,6 +92,8 @@ pub struct VerifiedAdvice {
     pub policy_version: u64,
     /// Its verdicts.
     pub outcome: Outcome,
+    /// The mark of `outcome`.
+    pub sanctions_match: Option<SanctionsMatch>,
     /// Never [`Finality::Voided`].
     pub finality: Finality,
     /// Its latest re-audit verdicts.
@@ -410,7 +422,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// `Voided`, `UnboundAdvice`, `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
     fn verify_advices(
         &self,
-        advices: Vec<(Payment, AdviceProof)>,
+        advices: Vec<PresentedAdvice>,
         query: AdviceVerificationQuery,
     ) -> impl Future<Output = ItemResults<VerifiedAdvice>> + Send;
 

@@ -30,8 +30,8 @@ mod web_page;
 mod wire;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery, ReturnFault,
-    VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, PresentedAdvice,
+    RecencyQuery, ReturnFault, VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};
 pub use connection::Server;

@@ -200,6 +200,7 @@ impl Index {
                         unauthenticated: result.is_unauthenticated,
                         earlier_key_encoding: encoding_start.is_marked(rule, result.position),
                         stored_keys_only: rule.covers_stored_keys_only(result.passes),
+                        sanctions_match: rule.select_match_mark(result.passes),
                     });
                 }
             }

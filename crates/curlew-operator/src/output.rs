@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::time::Duration;
 
-use curlew_client::api::{Finality, PaymentStatus, RefusalReason, Verdict};
+use curlew_client::api::{Finality, PaymentStatus, RefusalReason, SanctionsMatch, Verdict};
 use curlew_formats::escape_spreadsheet_text;
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
@@ -87,6 +87,12 @@ impl From<Finality> for Cell<'_> {
             Finality::Voidable => "voidable",
             Finality::Voided => "voided",
         })
+    }
+}
+
+impl From<SanctionsMatch> for Cell<'_> {
+    fn from(class: SanctionsMatch) -> Self {
+        Self::Text(class.name())
     }
 }
 

@@ -15,8 +15,8 @@ use curlew_formats::{SanctionsList, read_sanctions};
 use curlew_ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_messages::maintenance::Proposal;
 use curlew_rules::{
-    LimitRow, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart, ScreeningKey,
-    SizeClass, format_amount,
+    KeyBasis, LimitRow, ListedKey, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart,
+    ScreeningKey, SizeClass, format_amount,
 };
 use futures::future::join_all;
 use serde::Serialize;
@@ -39,7 +39,7 @@ pub struct PolicyUpdate {
     /// All limits.
     pub limit_rows: Option<Vec<LimitRow>>,
     /// The whole sanctions list.
-    pub sanctions_keys: Option<Vec<ScreeningKey>>,
+    pub sanctions_keys: Option<Vec<ListedKey>>,
     /// The keys of all exemptions.
     pub exempt_keys: Option<Vec<ScreeningKey>>,
     /// The smallest size class.
@@ -84,15 +84,19 @@ impl PolicyUpdate {
     ) -> anyhow::Result<Policy> {
         let limit_rows = self.limit_rows.as_deref().or(current.map(Policy::limit_rows));
         let keys =
-            (self.sanctions_keys.clone()).or_else(|| Some(current?.iter_list_keys().collect()));
+            (self.sanctions_keys.clone()).or_else(|| Some(current?.iter_listed_keys().collect()));
         let (limit_rows, keys) = limit_rows
             .zip(keys)
             .context("no policy is in force, so give both --limits and --sanctions")?;
         let size_class = self.minimum_size_class.or(current.map(Policy::minimum_size_class));
         let kept_rows = current.map(|current| current.list_leavers_rows(limit_rows));
         let limit_rows = limit_rows.iter().copied().chain(kept_rows.unwrap_or_default());
-        let policy =
-            Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?;
+        let policy = Policy::from_listed_keys(
+            member_count,
+            limit_rows,
+            keys,
+            size_class.unwrap_or(SizeClass::Two),
+        )?;
         let exempt_keys =
             self.exempt_keys.clone().or_else(|| Some(current?.iter_exempt_keys().collect()));
         Ok(policy.replace_exemptions(exempt_keys.unwrap_or_default())?)
@@ -101,7 +105,8 @@ impl PolicyUpdate {
     /// Returns the update with synthetic limits and a synthetic list, unless it has its own.
     pub fn add_synthetic_parts(mut self, member_count: usize) -> Self {
         self.limit_rows.get_or_insert_with(|| generate_limit_rows(member_count));
-        self.sanctions_keys.get_or_insert_with(generate_sanctions_keys);
+        self.sanctions_keys
+            .get_or_insert_with(|| KeyBasis::Stated.label_keys(generate_sanctions_keys()));
         self
     }
 
@@ -393,6 +398,8 @@ mod tests {
             (None, Some(vec![second]), [true, false]),
             (None, Some(vec![]), [true, true]),
         ] {
+            let sanctions_keys =
+                sanctions_keys.map(|keys: Vec<_>| KeyBasis::Stated.label_keys(keys));
             let update = PolicyUpdate { sanctions_keys, exempt_keys, ..PolicyUpdate::default() };
             let next = update.apply_to_policy(3, Some(&policy)).unwrap();
             policy = Policy::decode(&next.encode()).unwrap();

@@ -21,6 +21,7 @@ mod payment;
 mod policy;
 mod reaudit;
 mod record;
+mod sanctions_match;
 mod screening;
 mod size_class;
 mod statement;
@@ -52,6 +53,7 @@ pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,
     ValidatedFields, check_payment_id, hash_payment_id,
 };
+pub use sanctions_match::{KeyBasis, ListedKey, SanctionsMatch};
 pub use screening::{BUCKET_COUNT, KeyEncoding, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
 pub use size_class::{SizeClass, UnknownSizeClass};
 pub use statement::{
@@ -63,9 +65,9 @@ pub use uetr::{UNKNOWN_NUMBER_SUFFIX, format_uetr_id, is_uetr_id};
 pub use variants::{
     EntryKind, MAX_IBAN_WORD_COUNT, NameAmbiguity, PartyKeys, contains_iban,
     derive_embedded_bic_key, derive_party_keys, expand_exemption, expand_listed_identifier,
-    expand_listed_name, find_name_ambiguity, find_shortened_business_name, format_person_name,
-    has_business_term, has_valid_check_digits, is_common_word, is_distinctive_name,
-    is_identifier_label, is_incomplete_name, is_initial, is_institution, is_patronymic,
-    is_rounded_number, list_address_identifiers, list_address_words, list_leading_names,
-    matches_only_by_family_name, parse_given_names,
+    expand_listed_name, expand_stated_name, find_name_ambiguity, find_shortened_business_name,
+    format_person_name, has_business_term, has_valid_check_digits, is_common_word,
+    is_distinctive_name, is_identifier_label, is_incomplete_name, is_initial, is_institution,
+    is_patronymic, is_rounded_number, list_address_identifiers, list_address_words,
+    list_leading_names, may_be_person, parse_given_names,
 };

@@ -9,10 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::normalization::has_byte;
 use crate::record::{check_id_padding, check_length};
-use crate::variants::{Rank, ValueKeys, derive_address_word_keys, matches_only_by_family_name};
+use crate::variants::{Rank, ValueKeys, derive_address_word_keys, derive_stated_address_word_keys};
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
-    PaymentFault, PaymentRecord, Policy, ScreeningKey, is_rounded_number,
+    PaymentFault, PaymentRecord, Policy, SanctionsMatch, ScreeningKey, is_rounded_number,
 };
 
 /// A payment with this many identifiers and names of up to 2 keys each fits in the largest size class.
@@ -256,38 +256,33 @@ impl PaymentRecord {
         })
     }
 
-    /// Returns the fields that make `sanctions` fail under `policy`. An element of a list has its index, as
-    /// in `other_names[1]`.
-    pub fn list_matched_fields(&self, policy: &Policy) -> Vec<String> {
-        let has_match = |keys: Vec<_>| keys.into_iter().any(|key| policy.is_listed(key));
-        self.select_fields(|kind, text| match kind {
-            Some(kind) => {
-                has_match(ValueKeys::derive(text, &PartyKeys::derive(text, kind)).into_keys())
-            }
-            None => has_match(derive_address_word_keys(text)),
-        })
-    }
-
-    /// Returns those of [`Self::list_matched_fields`] that match only by what may be a family name.
-    pub fn list_ambiguous_fields(&self, policy: &Policy) -> Vec<String> {
-        self.select_fields(|_, text| matches_only_by_family_name(text, |key| policy.is_listed(key)))
-    }
-
-    /// Returns the fields whose kind and text satisfy `is_selected`. An address word has no kind.
-    fn select_fields(&self, is_selected: impl Fn(Option<PartyKind>, &str) -> bool) -> Vec<String> {
-        let values =
-            self.iter_screened_values().map(|(field, kind, text)| (field, Some(kind), text));
-        let words = self.address_words.iter().map(|word| ("address_words", None, &**word));
-        let (mut fields, mut value_counts) = (Vec::new(), BTreeMap::<_, usize>::new());
-        for (field, kind, text) in values.chain(words) {
+    /// Returns the fields that make `sanctions` fail under `policy`, each with the class of its match. An element
+    /// of a list has its index, as in `other_names[1]`.
+    pub fn list_matches(&self, policy: &Policy) -> Vec<(String, SanctionsMatch)> {
+        let get_basis = |key| policy.get_basis(key);
+        let values = (self.iter_screened_values())
+            .map(|(field, _, text)| (field, SanctionsMatch::classify_value(text, get_basis)));
+        let words = self.address_words.iter().map(|word| {
+            let list_stated_keys = || derive_stated_address_word_keys(word);
+            let keys = derive_address_word_keys(word);
+            ("address_words", SanctionsMatch::classify_keys(keys, list_stated_keys, get_basis))
+        });
+        let (mut matches, mut value_counts) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for (field, class) in values.chain(words) {
             let index = value_counts.entry(field).or_default();
-            if is_selected(kind, text) {
+            if let Some(class) = class {
                 let is_list = LIST_FIELDS.contains(&field) || field == "address_words";
-                fields.push(if is_list { format!("{field}[{index}]") } else { field.to_owned() });
+                let name = if is_list { format!("{field}[{index}]") } else { field.to_owned() };
+                matches.push((name, class));
             }
             *index += 1;
         }
-        fields
+        matches
+    }
+
+    /// Returns the most certain class among [`Self::list_matches`].
+    pub fn classify_match(&self, policy: &Policy) -> Option<SanctionsMatch> {
+        self.list_matches(policy).into_iter().map(|(_, class)| class).min()
     }
 
     /// Returns [`Self::iter_parties`] and the address lines.

@@ -15,8 +15,8 @@ pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
 use crate::parties::KeyArray;
 use crate::{
-    BUCKET_COUNT, Currency, MAX_AMOUNT, MAX_MEMBER_COUNT, MemberId, Outcome, Payment, PaymentError,
-    PaymentFault, PublicTerms, ScreeningKey, SizeClass, TransactionKind,
+    BUCKET_COUNT, Currency, KeyBasis, ListedKey, MAX_AMOUNT, MAX_MEMBER_COUNT, MemberId, Outcome,
+    Payment, PaymentError, PaymentFault, PublicTerms, ScreeningKey, SizeClass, TransactionKind,
 };
 
 /// The most bytes in an encoded policy.
@@ -108,6 +108,8 @@ pub struct Policy {
     /// Indexed like `transaction_limits`.
     daily_limits: Vec<u64>,
     sanctions_keys: Vec<ScreeningKey>,
+    /// Indexed like `sanctions_keys`.
+    key_bases: Vec<KeyBasis>,
     /// The index of each bucket's first key, and then the number of keys.
     bucket_starts: Vec<u32>,
     largest_bucket_size: usize,
@@ -118,12 +120,23 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// Builds a policy without exemptions, in which every member is eligible on every date. The order
-    /// and repetitions of `limit_rows` and `sanctions_keys` have no effect.
+    /// Like [`Self::from_listed_keys`], with keys that are [`KeyBasis::Unclassified`].
     pub fn new(
         member_count: usize,
         limit_rows: impl IntoIterator<Item = LimitRow>,
         sanctions_keys: impl IntoIterator<Item = ScreeningKey>,
+        minimum_size_class: SizeClass,
+    ) -> Result<Self, PolicyError> {
+        let keys = KeyBasis::Unclassified.label_keys(sanctions_keys);
+        Self::from_listed_keys(member_count, limit_rows, keys, minimum_size_class)
+    }
+
+    /// Builds a policy without exemptions, in which every member is eligible on every date. The order
+    /// and repetitions of `limit_rows` and `listed_keys` have no effect.
+    pub fn from_listed_keys(
+        member_count: usize,
+        limit_rows: impl IntoIterator<Item = LimitRow>,
+        mut listed_keys: Vec<ListedKey>,
         minimum_size_class: SizeClass,
     ) -> Result<Self, PolicyError> {
         let mut rows_by_scope = BTreeMap::new();
@@ -133,11 +146,10 @@ impl Policy {
             }
         }
         let limit_rows = rows_by_scope.into_values().collect();
-        let mut sanctions_keys = Vec::from_iter(sanctions_keys);
-        sanctions_keys.sort_unstable();
-        sanctions_keys.dedup();
+        listed_keys.sort_unstable();
+        listed_keys.dedup_by_key(|it| it.key);
         let mut policy =
-            Self::from_sorted(member_count, limit_rows, sanctions_keys, minimum_size_class)?;
+            Self::from_sorted(member_count, limit_rows, listed_keys, minimum_size_class)?;
         policy.digest = Self::compute_digest(&policy.encode());
         Ok(policy)
     }
@@ -146,9 +158,11 @@ impl Policy {
     fn from_sorted(
         member_count: usize,
         limit_rows: Vec<LimitRow>,
-        sanctions_keys: Vec<ScreeningKey>,
+        listed_keys: Vec<ListedKey>,
         minimum_size_class: SizeClass,
     ) -> Result<Self, PolicyError> {
+        let (sanctions_keys, key_bases): (Vec<_>, _) =
+            listed_keys.into_iter().map(|it| (it.key, it.basis)).unzip();
         check_limit_rows(member_count, &limit_rows)?;
         let largest_bucket_size = check_sanctions_keys(&sanctions_keys)?;
         let (mut currencies, mut transaction_limits, mut daily_limits) =
@@ -169,6 +183,7 @@ impl Policy {
             transaction_limits,
             daily_limits,
             sanctions_keys,
+            key_bases,
             largest_bucket_size,
             encoding_version: codec::VERSION,
             exemptions: Vec::new(),
@@ -219,10 +234,20 @@ impl Policy {
 
     /// Whether `key` is on the sanctions list.
     pub fn is_listed(&self, key: ScreeningKey) -> bool {
-        let Some(&[start, end, ..]) = self.bucket_starts.get(key.bucket.into()..) else {
-            return false;
-        };
-        self.sanctions_keys[start as usize..end as usize].binary_search(&key).is_ok()
+        self.get_basis(key).is_some()
+    }
+
+    /// Returns the basis of `key` if it is on the sanctions list.
+    pub fn get_basis(&self, key: ScreeningKey) -> Option<KeyBasis> {
+        let &[start, end] = self.bucket_starts.get(key.bucket.into()..)?.first_chunk()?;
+        let offset = self.sanctions_keys[start as usize..end as usize].binary_search(&key).ok()?;
+        Some(self.key_bases[start as usize + offset])
+    }
+
+    /// Returns [`Self::sanctions_keys`] with their bases.
+    fn iter_active_keys(&self) -> impl Iterator<Item = ListedKey> {
+        let pairs = self.sanctions_keys.iter().zip(&self.key_bases);
+        pairs.map(|(&key, &basis)| ListedKey { key, basis })
     }
 
     /// Returns the transaction limits of `member`, indexed by counterparty and clamped to

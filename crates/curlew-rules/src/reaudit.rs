@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::SanctionsMatch;
+
 /// A rule that depends on the policy and can be evaluated on a stored record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -18,6 +20,11 @@ impl ReauditRule {
     /// fit in its size class. Which records do depends on their parties, so every pass states it.
     pub fn covers_stored_keys_only(self, passes: bool) -> bool {
         self == Self::Sanctions && passes
+    }
+
+    /// Returns the `sanctions_match` of a verdict. A re-audit has only keys, so it classifies no failure.
+    pub fn select_match_mark(self, passes: bool) -> Option<SanctionsMatch> {
+        (self == Self::Sanctions && !passes).then_some(SanctionsMatch::Unclassified)
     }
 
     /// Every rule.

@@ -15,8 +15,8 @@ mod words;
 use std::borrow::Cow;
 
 pub use ambiguity::{
-    NameAmbiguity, find_name_ambiguity, find_shortened_business_name, format_person_name,
-    matches_only_by_family_name,
+    NameAmbiguity, expand_stated_name, find_name_ambiguity, find_shortened_business_name,
+    format_person_name,
 };
 use arrayvec::ArrayVec;
 use embedded::{Embedded, derive_tail_keys};
@@ -24,9 +24,11 @@ pub use embedded::{has_valid_check_digits, is_common_word};
 pub use given_names::{is_initial, is_institution, is_patronymic, parse_given_names};
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
-pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
+pub use names::{
+    EntryKind, has_business_term, is_distinctive_name, is_incomplete_name, may_be_person,
+};
 pub use party_keys::derive_party_keys;
-pub(crate) use party_keys::{Rank, ValueKeys};
+pub(crate) use party_keys::{Rank, ValueKeys, derive_stated_keys};
 use party_keys::{derive_institution_keys, unify_characters};
 pub use remarks::list_leading_names;
 
@@ -166,10 +168,19 @@ pub fn list_address_words(line: &str) -> Vec<String> {
 
 /// Returns the keys of the identifiers that may be in `word`. Unlike its exact key, they match no name.
 pub(crate) fn derive_address_word_keys(word: &str) -> Vec<ScreeningKey> {
-    // Other text makes a whole identifier an embedded one.
-    let Embedded { keys, candidates, .. } =
-        Embedded::find(&format!("{} A", unify_characters(word)));
+    let Embedded { keys, candidates, .. } = scan_address_word(word);
     keys.into_iter().chain(candidates.into_iter().map(|it| it.1)).collect()
+}
+
+/// Returns those of [`derive_address_word_keys`] that need no guess.
+pub(crate) fn derive_stated_address_word_keys(word: &str) -> Vec<ScreeningKey> {
+    let embedded = scan_address_word(word);
+    embedded.keys.iter().copied().chain(embedded.iter_stated_candidates()).collect()
+}
+
+fn scan_address_word(word: &str) -> Embedded {
+    // Other text makes a whole identifier an embedded one.
+    Embedded::find(&format!("{} A", unify_characters(word)))
 }
 
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.

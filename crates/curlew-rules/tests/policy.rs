@@ -4,8 +4,9 @@ mod common;
 
 use common::{EUR, build_record, convert_record};
 use curlew_rules::{
-    Currency, LimitRow, MAX_AMOUNT, MAX_BUCKET_SIZE, MAX_SANCTIONS_KEY_COUNT, MemberId, Outcome,
-    Payment, PaymentFault, Policy, PolicyError, ScreeningKey, SizeClass,
+    Currency, KeyBasis, LimitRow, ListedKey, MAX_AMOUNT, MAX_BUCKET_SIZE, MAX_SANCTIONS_KEY_COUNT,
+    MemberId, Outcome, Payment, PaymentFault, Policy, PolicyDifference, PolicyError, PolicyPart,
+    ScreeningKey, SizeClass,
 };
 use proptest::prelude::*;
 use proptest::{collection, option};
@@ -174,6 +175,42 @@ fn exemptions_have_one_encoding() {
     }
 }
 
+fn build_classified_policy(bases: [KeyBasis; 2]) -> Policy {
+    let keys = ["A", "B"].map(ScreeningKey::from_identifier).into_iter().zip(bases);
+    let keys = keys.map(|(key, basis)| ListedKey { key, basis });
+    Policy::from_listed_keys(3, [], keys.collect(), SizeClass::Two).unwrap()
+}
+
+#[test]
+fn bases_survive_encoding_exemptions_and_a_change_of_members() {
+    let keys = ["A", "B"].map(ScreeningKey::from_identifier);
+    let policy = build_classified_policy([KeyBasis::Stated, KeyBasis::Guessed]);
+    let exempt = Policy::decode(&policy.replace_exemptions(keys).unwrap().encode()).unwrap();
+    assert_eq!(keys.map(|key| exempt.get_basis(key)), [None; 2]);
+    let restored = exempt.replace_exemptions([]).unwrap();
+    assert_eq!(restored.replace_members(policy.eligibilities()).unwrap(), policy);
+    let bases = keys.map(|key| restored.get_basis(key));
+    assert_eq!(bases, [Some(KeyBasis::Stated), Some(KeyBasis::Guessed)]);
+}
+
+#[test]
+fn change_of_a_basis_is_a_change_of_the_list_that_firms_approve() {
+    let previous = build_classified_policy([KeyBasis::Unclassified; 2]);
+    let [stated, guessed] = [KeyBasis::Stated, KeyBasis::Guessed]
+        .map(|it| build_classified_policy([KeyBasis::Stated, it]));
+    let difference = PolicyDifference::compute(Some(&previous), &guessed);
+    assert_eq!(
+        difference.to_string(),
+        "sanctions list: reclassify 2, add 0 and remove 0 of 2 keys"
+    );
+    assert_eq!(difference.merge_policies(&guessed, &previous).unwrap(), guessed);
+    let get_digest = |policy: &Policy| policy.compute_part_digests()[&PolicyPart::SanctionsList];
+    assert_ne!(get_digest(&stated), get_digest(&guessed));
+    // Proofs, re-audits and the guard on removals read only these.
+    assert_eq!(guessed.sanctions_keys(), previous.sanctions_keys());
+    assert_eq!(guessed.encode().len(), previous.encode().len());
+}
+
 proptest! {
     #![proptest_config(common::build_config())]
 
@@ -213,8 +250,8 @@ proptest! {
         prop_assert!(Policy::decode(&[&bytes[..], &[value]].concat()).is_err());
         bytes[index] = value;
         if let Ok(decoded) = Policy::decode(&bytes) {
-            let (rows, keys) = (decoded.limit_rows().to_vec(), decoded.sanctions_keys().to_vec());
-            let rebuilt = Policy::new(decoded.member_count(), rows, keys, decoded.minimum_size_class());
+            let (rows, keys) = (decoded.limit_rows().to_vec(), decoded.iter_listed_keys().collect());
+            let rebuilt = Policy::from_listed_keys(decoded.member_count(), rows, keys, decoded.minimum_size_class());
             prop_assert_eq!(rebuilt.unwrap().encode(), bytes);
         }
     }

@@ -208,10 +208,20 @@ fn find_transaction() -> Transaction {
 }
 
 fn create_receipt() -> AdviceReceipt {
-    let Transaction { position, member, policy_version, verdicts, finality, .. } =
-        find_transaction();
+    let Transaction {
+        position, member, policy_version, verdicts, finality, sanctions_match, ..
+    } = find_transaction();
     let (reaudits, unbound_id) = Default::default();
-    AdviceReceipt { position, member, policy_version, verdicts, finality, reaudits, unbound_id }
+    AdviceReceipt {
+        position,
+        member,
+        policy_version,
+        verdicts,
+        finality,
+        reaudits,
+        unbound_id,
+        sanctions_match,
+    }
 }
 
 fn create_presentation(key: &str, result: Option<Result<AdviceReceipt, ProblemKind>>) -> Event {

@@ -1,6 +1,6 @@
 //! The marks and the scope of re-audit verdicts in the rows of `verdicts`, `lookup` and `advice verify`.
 
-use curlew_client::api::{LatestReaudit, LatestReaudits};
+use curlew_client::api::{LatestReaudit, LatestReaudits, SanctionsMatch};
 
 use crate::output::Format;
 
@@ -41,7 +41,8 @@ pub fn report_marks(
     )
 }
 
-/// Returns the cell `sanctions_reaudit_scope`, which every format has beside a pass.
+/// Returns the cell `sanctions_reaudit_scope`, which every format has beside a verdict.
 pub fn format_scope(reaudits: LatestReaudits) -> Option<&'static str> {
-    reaudits.sanctions?.stored_keys_only.then_some("stored_keys_only")
+    let LatestReaudit { stored_keys_only, sanctions_match, .. } = reaudits.sanctions?;
+    stored_keys_only.then_some("stored_keys_only").or(sanctions_match.map(SanctionsMatch::name))
 }

@@ -9,7 +9,7 @@ use curlew_history::{Event, ReauditResult};
 use curlew_messages::maintenance::reaudit::Rule;
 use curlew_operator::policy::PolicyUpdate;
 use curlew_operator::policy::synthetic::generate_sanctions_keys;
-use curlew_rules::{Outcome, ScreeningKey};
+use curlew_rules::{KeyBasis, Outcome, ScreeningKey};
 use serde::Deserialize;
 
 use crate::testbed::Testbed;
@@ -54,7 +54,10 @@ pub async fn run_reaudits(testbed: &mut Testbed, lie: Option<&str>) -> anyhow::R
     let parties =
         LISTED_RANKS.flat_map(|rank| ["PAYER", "PAYEE"].map(|it| format!("{it}{rank:015}")));
     keys.extend(parties.map(|party| ScreeningKey::from_identifier(&party)));
-    let update = PolicyUpdate { sanctions_keys: Some(keys), ..PolicyUpdate::default() };
+    let update = PolicyUpdate {
+        sanctions_keys: Some(KeyBasis::Stated.label_keys(keys)),
+        ..PolicyUpdate::default()
+    };
     let version = testbed.lower_limits(update).await?;
     for rule in Rule::ALL {
         record_reaudit(testbed, rule, version).await?;

@@ -43,11 +43,18 @@ static TYPE_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)^(?:(organi[sz]ation)|person|individual): +").expect("valid pattern")
 });
 
+const REMARK_LABELS: &str = "(?:DOB|[Bb]orn|BIC|SWIFT|IBAN|LEI|IMO|INN)";
+
 /// What may end a name of several words and start a remark: punctuation, a gap between columns, a
 /// label or a number.
 static REMARK: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"[,:]\s|\s\s|\s\(?(?:DOB|[Bb]orn|BIC|SWIFT|IBAN|LEI|IMO|INN)\b|\s\S*\d\S{3}")
+    Regex::new(&format!(r"[,:]\s|\s\s|\s\(?{REMARK_LABELS}\b|\s\S*\d\S{{3}}"))
         .expect("valid pattern")
+});
+
+/// The start of a remark that continues no name: a label or a number.
+static NON_NAME_REMARK: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(&format!(r"^[,:]?\s+\(?(?:{REMARK_LABELS}\b|\S*\d)")).expect("valid pattern")
 });
 
 /// What may precede a name: an item number without a mark, or a private identifier.
@@ -134,6 +141,11 @@ pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
         }
         _ => (EntryKind::Unknown, line),
     }
+}
+
+/// Whether `line` starts with `name`, and a label or a number shows that the name ends there.
+pub(super) fn is_whole_name(name: &str, line: &str) -> bool {
+    remove_item_mark(line).strip_prefix(name).is_some_and(|rest| NON_NAME_REMARK.is_match(rest))
 }
 
 pub(super) fn split_line(line: &str) -> LineValues {

@@ -3,12 +3,15 @@
 use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
-    EntryKind, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey, derive_embedded_bic_key,
-    expand_listed_identifier, expand_listed_name, find_name_ambiguity,
-    find_shortened_business_name, has_business_term, is_screened,
+    EntryKind, KeyBasis, ListedKey, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey,
+    derive_embedded_bic_key, expand_listed_identifier, expand_listed_name, expand_stated_name,
+    find_name_ambiguity, find_shortened_business_name, has_business_term, is_screened,
+    may_be_person,
 };
 
-use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
+use super::annotations::{
+    LineValues, is_numbered_name, is_whole_name, is_word, split_line, split_type_label,
+};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::labels::{NormalizedLine, normalize_label};
 use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
@@ -46,7 +49,7 @@ fn expand_line_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
 pub(super) struct ListBuilder {
     entries: Vec<ListEntry>,
     entry_indices_by_reference: HashMap<String, u32>,
-    index: Vec<(ScreeningKey, u32)>,
+    index: Vec<(ListedKey, u32)>,
     standard_identifiers: HashSet<(Scheme, String)>,
     other_identifiers: HashSet<ScreeningKey>,
     names: HashSet<ScreeningKey>,
@@ -76,31 +79,32 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: name.to_owned() });
-        self.add_reading(line, entry_index, name);
+        self.add_reading(line, entry_index, name, KeyBasis::Stated);
         match normalized_line {
             // `customer:000017` may be an identifier as a whole.
             Some(NormalizedLine::Labeled(_)) if !whole_text.contains(char::is_whitespace) => {
-                self.add_keys(entry_index, &expand_listed_identifier(whole_text));
+                self.add_keys(entry_index, &expand_listed_identifier(whole_text), KeyBasis::Stated);
             }
             Some(NormalizedLine::Ambiguous(text)) => {
                 self.add_warning(format!(
                     "line {line}: has an unknown label, or a colon within its value, and is listed in \
                      both readings"
                 ));
-                self.add_reading(line, entry_index, &text);
+                self.add_reading(line, entry_index, &text, KeyBasis::Guessed);
             }
             _ => {}
         }
         self.check_length()
     }
 
-    /// Adds the keys of `labeled_text`, which is one reading of `line`, to the entry at `entry_index`.
-    fn add_reading(&mut self, line: u64, entry_index: u32, labeled_text: &str) {
+    /// Adds the keys of `labeled_text`, which is one reading of `line` and has `basis`, to the entry at
+    /// `entry_index`.
+    fn add_reading(&mut self, line: u64, entry_index: u32, labeled_text: &str, basis: KeyBasis) {
         let (kind, text) = split_type_label(labeled_text);
         let LineValues { values, possible_values, leading_words, family_names, inverted_names } =
             split_line(text);
         if values[0] != text {
-            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text), basis);
         }
         let readings = [&possible_values, leading_words.as_slice()].concat().join(" and as ");
         if !readings.is_empty() {
@@ -108,11 +112,23 @@ impl ListBuilder {
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
-        for name in leading_words.iter().chain(&inverted_names) {
-            self.add_keys(entry_index, &expand_listed_name(name, EntryKind::Unknown));
+        for name in &inverted_names {
+            let keys = expand_listed_name(name, EntryKind::Unknown);
+            self.add_name_keys(entry_index, &keys, &expand_stated_name(name, kind), basis);
+        }
+        for name in &leading_words {
+            self.add_keys(
+                entry_index,
+                &expand_listed_name(name, EntryKind::Unknown),
+                KeyBasis::Guessed,
+            );
         }
         for name in family_names {
-            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
+            self.add_keys(
+                entry_index,
+                &ScreeningKey::derive_for_listed_name(&name),
+                KeyBasis::Guessed,
+            );
         }
         // A value with a label, a dash or an identifier is followed by its name alone.
         let is_annotation = |word: &str| {
@@ -123,12 +139,16 @@ impl ListBuilder {
         };
         let mut shortened_name = None;
         for (index, value) in values.iter().chain(&possible_values).enumerate() {
+            let is_stated =
+                index < values.len() || !may_be_person(value) || is_whole_name(value, text);
+            let basis = if is_stated { basis } else { KeyBasis::Guessed };
             let is_written_as_name = is_name_with_bic_syntax(value, text);
             let mut is_standard = false;
             if index < values.len() || !is_family_name(value, text) {
-                self.add_keys(entry_index, &expand_listed_identifier(value));
+                let basis = if is_written_as_name { KeyBasis::Guessed } else { basis };
+                self.add_keys(entry_index, &expand_listed_identifier(value), basis);
                 if !is_written_as_name {
-                    self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice());
+                    self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice(), basis);
                     is_standard = self.count_standard_identifier(entry_index, value);
                 }
             }
@@ -149,7 +169,7 @@ impl ListBuilder {
             }
             if is_name {
                 let keys = expand_line_name(value, kind);
-                self.add_keys(entry_index, &keys);
+                self.add_name_keys(entry_index, &keys, &expand_stated_name(value, kind), basis);
                 if !is_standard && index < values.len() {
                     self.count_ambiguity(entry_index, value, kind);
                 }
@@ -202,17 +222,31 @@ impl ListBuilder {
             self.count_ambiguity(entry_index, name, kind);
             keys.sort_unstable();
             keys.dedup();
-            self.add_keys(entry_index, &keys);
+            match kind {
+                EntryKind::Unknown => {
+                    let stated_keys = expand_stated_name(name, kind);
+                    self.add_name_keys(entry_index, &keys, &stated_keys, KeyBasis::Stated);
+                }
+                _ => self.add_keys(entry_index, &keys, KeyBasis::Stated),
+            }
         }
         for identifier in identifiers.iter().filter(|identifier| !is_short_number(identifier)) {
             let keys = expand_listed_identifier(identifier);
-            self.add_keys(entry_index, &keys);
+            self.add_keys(entry_index, &keys, KeyBasis::Stated);
             if !self.count_standard_identifier(entry_index, identifier) {
                 self.other_identifiers.extend(keys.first());
             }
-            self.add_keys(entry_index, derive_embedded_bic_key(identifier).as_slice());
+            self.add_keys(
+                entry_index,
+                derive_embedded_bic_key(identifier).as_slice(),
+                KeyBasis::Stated,
+            );
             // Publishers punctuate numbers that payments mostly write without punctuation.
-            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(identifier));
+            self.add_keys(
+                entry_index,
+                &ScreeningKey::derive_for_listed_name(identifier),
+                KeyBasis::Stated,
+            );
         }
         self.check_length()
     }
@@ -265,8 +299,23 @@ impl ListBuilder {
         true
     }
 
-    fn add_keys(&mut self, entry_index: u32, keys: &[ScreeningKey]) {
-        self.index.extend(keys.iter().map(|&key| (key, entry_index)));
+    fn add_keys(&mut self, entry_index: u32, keys: &[ScreeningKey], basis: KeyBasis) {
+        self.index.extend(keys.iter().map(|&key| (ListedKey { key, basis }, entry_index)));
+    }
+
+    /// Adds `keys`: those among `stated_keys` with `basis`, and the others as guessed.
+    fn add_name_keys(
+        &mut self,
+        entry_index: u32,
+        keys: &[ScreeningKey],
+        stated_keys: &[ScreeningKey],
+        basis: KeyBasis,
+    ) {
+        let stated_keys = HashSet::<_>::from_iter(stated_keys);
+        for key in keys {
+            let basis = if stated_keys.contains(key) { basis } else { KeyBasis::Guessed };
+            self.add_keys(entry_index, &[*key], basis);
+        }
     }
 
     fn check_length(&self) -> Result<(), InputError> {
@@ -279,9 +328,10 @@ impl ListBuilder {
 
     pub(super) fn finish(mut self, format: ListFormat) -> Result<SanctionsList, InputError> {
         self.check_types()?;
-        self.index.sort_unstable();
-        self.index.dedup();
-        let mut keys: Vec<ScreeningKey> = self.index.iter().map(|&(key, _)| key).collect();
+        self.index
+            .sort_unstable_by_key(|&(listed, entry_index)| (listed.key, entry_index, listed.basis));
+        self.index.dedup_by_key(|&mut (listed, entry_index)| (listed.key, entry_index));
+        let mut keys: Vec<ScreeningKey> = self.index.iter().map(|(listed, _)| listed.key).collect();
         keys.dedup();
         if keys.is_empty() && format != ListFormat::Plain {
             return Err(InputError::new(format!("the {format} list has no entries")));

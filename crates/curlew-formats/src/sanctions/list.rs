@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use curlew_rules::{EntryKind, ScreeningKey, derive_party_keys, matches_only_by_family_name};
-
-use super::annotations::split_type_label;
-use super::builder::ListBuilder;
+use curlew_rules::{KeyBasis, ListedKey, SanctionsMatch, ScreeningKey, derive_party_keys};
 
 /// The layout of a sanctions file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -114,22 +111,22 @@ impl Coverage {
 /// What a match assumes and its input does not state. Prints with the remedy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MatchAssumption {
-    /// The word before the comma of `Castillo, Maria` is a whole name.
+    /// A part of the query, such as the word before the comma of `Castillo, Maria`, is a whole name or a BIC.
     WholeName,
-    /// A line of a plain list names a person.
-    ListedPerson,
+    /// An entry has a type or parts that its list does not state.
+    EntryReading,
 }
 
 impl fmt::Display for MatchAssumption {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
             Self::WholeName => {
-                "matches only if its first part is a whole name; if that is a person's family name, write \
-                 the given names first, or have the person exempted"
+                "matches only if its first part, or another part, is a whole name or a BIC; if that is a \
+                 person's family name, write the given names first, or have the person exempted"
             }
-            Self::ListedPerson => {
-                "matches only if the entry is a person; if it is an organization, start its line with \
-                 `Organization: `, or use a typed list"
+            Self::EntryReading => {
+                "matches only if the entry has the type or the parts that were guessed for it; start \
+                 its line with `Organization: ` or `Person: `, or use a typed list"
             }
         })
     }
@@ -158,8 +155,8 @@ impl fmt::Display for Coverage {
 #[derive(Clone, Debug)]
 pub struct SanctionsList {
     pub(super) entries: Vec<ListEntry>,
-    /// Keys with indices into `entries`, sorted and distinct.
-    pub(super) index: Vec<(ScreeningKey, u32)>,
+    /// Keys with indices into `entries`, sorted and distinct by key and index.
+    pub(super) index: Vec<(ListedKey, u32)>,
     pub(super) keys: Vec<ScreeningKey>,
     pub(super) coverage: Coverage,
 }
@@ -178,15 +175,22 @@ impl SanctionsList {
     /// Removes `exempt_keys`, which are sorted, as a policy with these exemptions does.
     pub fn remove_keys(&mut self, exempt_keys: &[ScreeningKey]) {
         self.keys.retain(|key| exempt_keys.binary_search(key).is_err());
-        self.index.retain(|(key, _)| exempt_keys.binary_search(key).is_err());
+        self.index.retain(|(listed, _)| exempt_keys.binary_search(&listed.key).is_err());
+    }
+
+    /// Returns the keys with their bases, with repetitions.
+    pub fn iter_listed_keys(&self) -> impl Iterator<Item = ListedKey> {
+        self.index.iter().map(|&(listed, _)| listed)
+    }
+
+    fn iter_index_rows(&self, key: ScreeningKey) -> impl Iterator<Item = &(ListedKey, u32)> {
+        let start = self.index.partition_point(|(listed, _)| listed.key < key);
+        self.index[start..].iter().take_while(move |(listed, _)| listed.key == key)
     }
 
     /// Returns the entries that list `key`, in file order.
     pub fn get_entries(&self, key: ScreeningKey) -> impl Iterator<Item = &ListEntry> {
-        let start = self.index.partition_point(|&(listed_key, _)| listed_key < key);
-        (self.index[start..].iter())
-            .take_while(move |&&(listed_key, _)| listed_key == key)
-            .map(|&(_, entry_index)| &self.entries[entry_index as usize])
+        self.iter_index_rows(key).map(|&(_, entry_index)| &self.entries[entry_index as usize])
     }
 
     /// Returns the first entry that a payment would match with `query` in any party field.
@@ -194,24 +198,18 @@ impl SanctionsList {
         derive_party_keys(query).iter().find_map(|&key| self.get_entries(key).next())
     }
 
-    /// Returns the assumption without which `query` would match no entry.
+    /// Returns the assumption without which `query` would match no entry. It has one exactly if its match is
+    /// [`SanctionsMatch::Ambiguous`].
     pub fn find_assumption(&self, query: &str) -> Option<MatchAssumption> {
-        if matches_only_by_family_name(query, |key| self.get_entries(key).next().is_some()) {
-            return Some(MatchAssumption::WholeName);
+        let get_basis = |key| self.iter_index_rows(key).map(|(listed, _)| listed.basis).min();
+        if SanctionsMatch::classify_value(query, get_basis)? != SanctionsMatch::Ambiguous {
+            return None;
         }
-        let requires_person = |entry: &ListEntry| {
-            let mut builder = ListBuilder::default();
-            let result = builder.add_line(0, &format!("Organization: {}", entry.name));
-            let list = result.and_then(|()| builder.finish(ListFormat::Plain));
-            !entry.name.contains(',')
-                && split_type_label(&entry.name).0 == EntryKind::Unknown
-                && list.is_ok_and(|list| list.find_entry(query).is_none())
-        };
-        let keys = derive_party_keys(query);
-        let mut entries = keys.iter().flat_map(|&key| self.get_entries(key)).peekable();
-        let is_plain = self.coverage.format == ListFormat::Plain;
-        (is_plain && entries.peek().is_some() && entries.all(requires_person))
-            .then_some(MatchAssumption::ListedPerson)
+        let assume_stated = |key| get_basis(key).and(Some(KeyBasis::Stated));
+        Some(match SanctionsMatch::classify_value(query, assume_stated)? {
+            SanctionsMatch::Ambiguous => MatchAssumption::WholeName,
+            _ => MatchAssumption::EntryReading,
+        })
     }
 }
 

@@ -1,8 +1,10 @@
-//! A name has one reading where its input shows its type. Elsewhere it is refused, or has both readings with a
-//! warning.
+//! A name has one reading where its input shows its type. Elsewhere it is refused, or has both readings, and a
+//! match by only one of them is marked.
 
-use curlew_formats::MatchAssumption::{ListedPerson, WholeName};
-use curlew_rules::PaymentRecord;
+use curlew_formats::MatchAssumption::{EntryReading, WholeName};
+use curlew_formats::SanctionsList;
+use curlew_rules::SanctionsMatch::{Ambiguous, Unambiguous, Unclassified};
+use curlew_rules::{KeyBasis, PaymentRecord, Policy, SanctionsMatch, SizeClass};
 
 use crate::common::assert_error;
 use crate::{assert_matches, read_list, read_ofac_entries, read_payment};
@@ -116,7 +118,7 @@ fn untyped_line_without_a_business_term_matches_as_a_person_and_says_so() {
     assert_matches(&list, "Avocet Dunlin|Ivo Plover", "");
     assert_eq!(list.coverage().untyped_entry_count, 1);
     for (query, expected) in [
-        ("Avocet Dunlin", Some(ListedPerson)),
+        ("Avocet Dunlin", Some(EntryReading)),
         ("Avocet Knot Dunlin", None),
         ("Ivo Plover", None),
         ("Nobody Listed", None),
@@ -188,16 +190,104 @@ fn undeclared_family_name_matches_a_company_and_says_so() {
     }
 }
 
-/// No word of the line is a known business term.
-#[test]
-#[should_panic(expected = "Sparkasse Dunlin")]
-fn known_issue_plain_line_of_a_bank_without_a_business_term_is_no_person() {
-    assert_matches(&read_list("Sparkasse Knot Dunlin").unwrap(), "", "Sparkasse Dunlin");
+/// Returns the class of a payment to `names` under the decoded policy of `list`.
+fn classify_payment(list: &SanctionsList, names: &[&str]) -> Option<SanctionsMatch> {
+    let policy = Policy::from_listed_keys(2, [], list.iter_listed_keys().collect(), SizeClass::Two);
+    create_payment(names).classify_match(&Policy::decode(&policy.unwrap().encode()).unwrap())
 }
 
-/// `Exampleflot, Ivan` has the same syntax, and must match a listed `Exampleflot JSC`.
+fn create_payment(names: &[&str]) -> PaymentRecord {
+    let other_names = names.iter().map(|&name| name.to_owned()).collect();
+    PaymentRecord { other_names, ..read_message("Nobody Listed", "") }
+}
+
+/// Asserts that all names match, that only `ambiguous_names` are marked, and that `screen` agrees.
+fn assert_classes(list: &SanctionsList, ambiguous_names: &str, unambiguous_names: &str) {
+    for (names, expected) in [(ambiguous_names, Ambiguous), (unambiguous_names, Unambiguous)] {
+        for name in names.split_terminator('|') {
+            assert_matches(list, name, "");
+            assert_eq!(classify_payment(list, &[name]), Some(expected), "{name}");
+            assert_eq!(list.find_assumption(name).is_some(), expected == Ambiguous, "{name}");
+        }
+    }
+}
+
+/// No word of the line is a known business term.
 #[test]
-#[should_panic(expected = "Castillo, Maria del Carmen")]
-fn known_issue_family_name_before_given_names_is_no_company() {
-    assert_matches(&read_list("Castillo S.A.").unwrap(), "", "Castillo, Maria del Carmen");
+fn match_with_a_guessed_type_of_an_entry_is_marked() {
+    let exact_names = "Sparkasse Knot Dunlin|SPARKASSE KNOT-DUNLIN";
+    let list = read_list("Sparkasse Knot Dunlin").unwrap();
+    assert_classes(
+        &list,
+        "Sparkasse Dunlin|Dunlin Sparkasse|Sparkasse Knot Dunlin AG",
+        exact_names,
+    );
+    let list = read_list("Organization: Sparkasse Knot Dunlin").unwrap();
+    assert_classes(&list, "", &format!("{exact_names}|Sparkasse Knot Dunlin AG"));
+    assert_eq!(classify_payment(&list, &["Sparkasse Dunlin"]), None);
+    let list = read_list("Person: Avocet Knot Dunlin").unwrap();
+    assert_classes(&list, "Avocet Knot|Avocet Knot Dunlin AG", "Avocet Dunlin|Dunlin, Avocet K.");
+    let list = read_ofac_entries(&[("Individual", "DUNLIN", "<firstName>Avocet Knot</firstName>")]);
+    assert_classes(&list, "", "Avocet Dunlin|Dunlin, Avocet|Mr Avocet Knot Dunlin");
+}
+
+#[test]
+fn match_with_a_guessed_part_of_a_line_is_marked() {
+    for (line, ambiguous_names, unambiguous_names) in [
+        ("Exampleflot, Qusaimah", "Exampleflot", "Exampleflot Qusaimah"),
+        ("Person: Bosch, Juan", "Bosch", "Juan Bosch"),
+        ("Plover, Ivo", "Plover", "Ivo Plover|Plover, Ivo"),
+        ("Garcia Lopez, Maria, DOB 02 Jan 1970", "Garcia Lopez", "Maria Garcia Lopez"),
+        ("Ivo Plover, DOB 02 Jan 1970", "", "Ivo Plover"),
+        ("Havin Bank Limited, London", "", "Havin Bank Limited|Havin Bank Ltd"),
+        ("Stilt Ltd aka Snipe Ltd", "", "Stilt Ltd|Snipe Ltd"),
+        ("SHRKGB2L Stilt Savings Bank", "", "SHRKGB2LXXX|Stilt Savings Bank"),
+    ] {
+        assert_classes(&read_list(line).unwrap(), ambiguous_names, unambiguous_names);
+    }
+}
+
+/// `Exampleflot, Ivan` has the syntax of `Castillo, Maria`, and must match a listed `Exampleflot JSC`.
+#[test]
+fn match_of_a_guessed_part_of_a_value_is_marked() {
+    for (line, ambiguous_names, unambiguous_names) in [
+        (
+            "Castillo S.A.",
+            "Castillo, Maria del Carmen|Castillo, Maria|CASTILLO/MARIA|Castillo, Qusai",
+            "Castillo|Castillo SA|Castillo, S.A.|Castillo S.A., Maria",
+        ),
+        ("Bengtsson AB", "Bengtsson, Åsa|Åsa Bengtsson", "Bengtsson AB|Bengtsson Ltd"),
+        ("Garcia Lopez S.L.", "Garcia Lopez, Maria|Garcia Lopez - Maria", "Garcia Lopez SL"),
+        ("Havin Bank Limited", "", "Havin Bank Limited, London|London, Havin Bank Ltd"),
+        ("XEVLFRPP", "Alexevlfrppa", "XEVLFRPP-KST|Beta Bank XEVLFRPP"),
+        ("DE89370400440532013000", "", "DE89370400440532013000EUR"),
+    ] {
+        assert_classes(&read_list(line).unwrap(), ambiguous_names, unambiguous_names);
+    }
+}
+
+#[test]
+fn one_stated_match_makes_a_payment_unambiguous() {
+    let list = read_list("Sparkasse Knot Dunlin\nCastillo S.A.").unwrap();
+    assert_eq!(classify_payment(&list, &["Sparkasse Dunlin", "Castillo, Maria"]), Some(Ambiguous));
+    assert_eq!(classify_payment(&list, &["Sparkasse Dunlin", "Castillo SA"]), Some(Unambiguous));
+    for text in
+        ["Sparkasse Knot Dunlin\nSparkasse Dunlin", "Sparkasse Dunlin\nSparkasse Knot Dunlin"]
+    {
+        assert_classes(&read_list(text).unwrap(), "", "Sparkasse Dunlin");
+    }
+}
+
+#[test]
+fn list_without_bases_gives_no_unambiguous_match() {
+    let list = read_list("Sparkasse Knot Dunlin\nCastillo S.A.").unwrap();
+    let keys = KeyBasis::Unclassified.label_keys(list.keys().to_vec());
+    let policy = Policy::from_listed_keys(2, [], keys, SizeClass::Two).unwrap();
+    for (name, expected) in [
+        ("Sparkasse Dunlin", Unclassified),
+        ("Castillo SA", Unclassified),
+        ("Castillo, Maria", Ambiguous),
+    ] {
+        assert_eq!(create_payment(&[name]).classify_match(&policy), Some(expected), "{name}");
+    }
 }

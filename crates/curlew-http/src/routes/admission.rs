@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_api::{
     PaymentRecord, PaymentState, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
-use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
+use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy, SanctionsMatch};
 
 use crate::body::PaymentBody;
 use crate::error::ApiError;
@@ -21,11 +21,29 @@ const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 /// The errors of items, by their index in the request.
 pub(super) type Rejections = BTreeMap<usize, ApiError>;
 
+/// The class of each item of a request that matches the sanctions list. It lives only as long as the request.
+#[derive(Default)]
+pub(super) struct Matches {
+    /// That of the policy which the items were compared with.
+    policy_version: Option<u64>,
+    by_index: BTreeMap<usize, SanctionsMatch>,
+}
+
+impl Matches {
+    /// Returns the `sanctions_match` of the item at `index` in `state`.
+    pub fn select_mark(&self, index: usize, state: PaymentState) -> Option<SanctionsMatch> {
+        let has_same_policy = state.get_policy_version() == self.policy_version;
+        let get_class = || self.by_index.get(&index).copied().filter(|_| has_same_policy);
+        SanctionsMatch::select_mark(state.get_outcome(), get_class)
+    }
+}
+
 /// The items of a request after their admission.
 pub(super) struct Admission {
     /// It has a state for each item, also for the rejected ones.
     pub submission: Submission,
     pub rejections: Rejections,
+    pub matches: Matches,
     /// That of each item, or none if the response is streamed.
     pub payment_ids: Vec<String>,
     pub is_array: bool,
@@ -37,6 +55,7 @@ struct ValidatedItems {
     /// Those without one of `rejections`, in order.
     payments: Vec<NewPayment>,
     rejections: Rejections,
+    matches: BTreeMap<usize, SanctionsMatch>,
     /// The index in the request of each of `payments`.
     indices: Vec<usize>,
     payment_ids: Vec<String>,
@@ -69,9 +88,10 @@ async fn admit_by_present_view<B: GatewayBackend>(
     query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<Admission, ApiError> {
-    let readiness = gateway.backend.get_policy().map(|(_, policy)| policy);
-    let items = prepare_items(gateway, body, readiness.clone().ok(), query, is_streamed).await;
-    let ValidatedItems { mut payments, mut rejections, indices, payment_ids, is_array } =
+    let readiness = gateway.backend.get_policy();
+    let (policy_version, policy) = readiness.clone().ok().unzip();
+    let items = prepare_items(gateway, body, policy, query, is_streamed).await;
+    let ValidatedItems { mut payments, mut rejections, matches, indices, payment_ids, is_array } =
         items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
     if payments.iter().any(|it| !it.former_ids.is_empty()) {
         gateway.await_backend(gateway.backend.resolve_former_ids(&payments)).await?;
@@ -109,7 +129,8 @@ async fn admit_by_present_view<B: GatewayBackend>(
         }
         rejections.extend(error.map(|error| (index, error.into())));
     }
-    Ok(Admission { submission, rejections, payment_ids, is_array })
+    let matches = Matches { policy_version, by_index: matches };
+    Ok(Admission { submission, rejections, matches, payment_ids, is_array })
 }
 
 /// Gives each of `payments` that has no error yet the one of [`GatewayBackend::check_references`].
@@ -177,13 +198,16 @@ fn validate_items(
     let mut items = ValidatedItems { payments, is_array: true, ..Default::default() };
     let validate = |(mut record, former_ids): Transaction| {
         record.allow_larger_size_class |= query.allow_larger_size_class;
-        Ok(NewPayment { former_ids, ..validate_payment(config, policy, record)? })
+        let new = NewPayment { former_ids, ..validate_payment(config, policy, &record)? };
+        let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
+        Ok((new, failed_policy.and_then(|policy| record.classify_match(policy))))
     };
     for (index, item) in records.enumerate() {
         let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.0.payment_id);
         items.payment_ids.extend((!is_streamed).then(|| payment_id.clone()));
         match item.map_err(|it| it.error).and_then(validate) {
-            Ok(payment) => {
+            Ok((payment, class)) => {
+                items.matches.extend(class.map(|class| (index, class)));
                 items.indices.push(index);
                 items.payments.push(payment);
             }
@@ -196,7 +220,7 @@ fn validate_items(
 pub(super) fn validate_payment(
     config: &ApiConfig,
     policy: Option<&Policy>,
-    record: PaymentRecord,
+    record: &PaymentRecord,
 ) -> Result<NewPayment, ApiError> {
     let placeholder_check = record.check_placeholders();
     let allows_larger_class = record.allow_larger_size_class;
@@ -213,16 +237,16 @@ pub(super) fn validate_payment(
 /// Validates `record` as a payment that this gateway's member sends.
 pub(super) fn convert_own_payment(
     config: &ApiConfig,
-    record: PaymentRecord,
+    record: &PaymentRecord,
 ) -> Result<NewPayment, ApiError> {
     let payment = record.to_payment(&config.directory.borrow())?;
     check_own_member(config, payment.member)
         .map_err(|detail| Problem::new(ProblemKind::InvalidPayment, detail).with_field("member"))?;
     Ok(NewPayment {
-        payment_id: record.payment_id,
-        address_lines: record.address_lines,
+        payment_id: record.payment_id.clone(),
+        address_lines: record.address_lines.clone(),
         payment,
-        original_payment_id: record.original_payment_id,
+        original_payment_id: record.original_payment_id.clone(),
         former_ids: Vec::new(),
         error: None,
     })

@@ -8,7 +8,6 @@ use curlew_api::{
     ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
     COMPACT_ADVICE_VERSION, PaymentRecord, Problem, ProblemKind,
 };
-use curlew_rules::Payment;
 
 use super::admission::convert_own_payment;
 use super::{GatewayState, QueryResult};
@@ -19,7 +18,9 @@ use crate::messages::parse_payment_records;
 use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Messages, Payments};
 use crate::parsing::{RecordList, parse_independent_records};
 use crate::recency::View;
-use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice};
+use crate::{
+    AdviceProof, ApiConfig, BackendError, GatewayBackend, PresentedAdvice, VerifiedAdvice,
+};
 
 /// Create the advices for sent payments
 ///
@@ -40,7 +41,8 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     let body = gateway.body_reader.read_payments(request).await?;
     let Query(AdviceQuery { compact }) = query?;
     let validate = |config: &ApiConfig, record: PaymentRecord| {
-        Ok((record.clone(), convert_own_payment(config, record)?))
+        let payment = convert_own_payment(config, &record)?;
+        Ok((record, payment))
     };
     let (items, payments) =
         parse_items(&gateway, body, parse_payment_records, |it| it, validate).await?;
@@ -91,8 +93,15 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
     let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
     let view = View::from_mark(results.iter().flatten().any(|it| it.reaudits.incomplete));
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
-        let VerifiedAdvice { is_new, policy_version, outcome, finality, reaudits, binds_id } =
-            verified;
+        let VerifiedAdvice {
+            is_new,
+            policy_version,
+            outcome,
+            finality,
+            reaudits,
+            binds_id,
+            sanctions_match,
+        } = verified;
         if !is_new {
             return Err(Problem::from_replayed_advice(position).into());
         }
@@ -102,6 +111,7 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
             member,
             policy_version,
             verdicts,
+            sanctions_match,
             finality,
             reaudits,
             unbound_id,
@@ -131,8 +141,8 @@ type ParsedItems<T> = Result<RecordList<Result<T, ApiError>>, ApiError>;
 fn validate_advice(
     config: &ApiConfig,
     advice: Advice,
-) -> Validation<(u64, String), (Payment, AdviceProof)> {
-    let Advice { version, position, payment, opening, certificate, inclusion } = advice;
+) -> Validation<(u64, String), PresentedAdvice> {
+    let Advice { version, position, payment: record, opening, certificate, inclusion } = advice;
     let proof = AdviceProof { position, opening, certificate, inclusion };
     if version != get_version(&proof) || version == ADVICE_VERSION && !proof.inclusion.is_empty() {
         let detail = format!(
@@ -143,12 +153,12 @@ fn validate_advice(
             .with_field("version")
             .into());
     }
-    if !payment.message_references.is_empty() {
+    if !record.message_references.is_empty() {
         let detail = "the payment does not open the commitment, which has no message_references";
         return Err(Problem::new(ProblemKind::AdviceMismatch, detail).into());
     }
     let directory = config.get_directory();
-    let payment = payment.to_payment(&directory)?;
+    let payment = record.to_payment(&directory)?;
     if payment.counterparty != config.member {
         let detail =
             format!("counterparty: is not {}, which runs this gateway", config.get_member_name());
@@ -156,7 +166,8 @@ fn validate_advice(
             .with_field("counterparty")
             .into());
     }
-    Ok(((position, directory.names()[usize::from(payment.member.0)].clone()), (payment, proof)))
+    let member = directory.names()[usize::from(payment.member.0)].clone();
+    Ok(((position, member), PresentedAdvice { record, payment, proof }))
 }
 
 /// Parses one item or an array on a blocking thread. Returns each item's context or error, and the

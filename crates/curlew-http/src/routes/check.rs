@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, Request, State};
 use curlew_api::{CheckQuery, PaymentCheck, PaymentRecord};
-use curlew_rules::Policy;
+use curlew_rules::{Policy, SanctionsMatch};
 
 use super::admission::{apply_reference_checks, validate_payment};
 use super::{GatewayState, QueryResult};
@@ -78,22 +78,21 @@ fn check_payment(
     policy: &Policy,
     record: PaymentRecord,
 ) -> Result<(PaymentCheck, NewPayment), ApiError> {
-    let new = validate_payment(config, Some(policy), record.clone())?;
+    let new = validate_payment(config, Some(policy), &record)?;
     new.error.clone().map_or(Ok(()), Err)?;
     policy.check_eligibility(&new.payment)?;
     let [_, is_within_limit, is_unlisted] = policy.evaluate(&new.payment)?.to_bits();
     let key_count = policy.get_public_terms(&new.payment)?.size_class.key_count();
+    let matches = if is_unlisted { Vec::new() } else { record.list_matches(policy) };
+    let ambiguous_matches = matches.iter().filter(|it| it.1 == SanctionsMatch::Ambiguous);
     let check = PaymentCheck {
         payment_id: new.payment_id.clone(),
         policy_version,
         counterparty_limit: is_within_limit.into(),
         sanctions: is_unlisted.into(),
-        matched_fields: if is_unlisted { Vec::new() } else { record.list_matched_fields(policy) },
-        ambiguous_fields: if is_unlisted {
-            Vec::new()
-        } else {
-            record.list_ambiguous_fields(policy)
-        },
+        sanctions_match: matches.iter().map(|it| it.1).min(),
+        ambiguous_fields: ambiguous_matches.map(|it| it.0.clone()).collect(),
+        matched_fields: matches.into_iter().map(|it| it.0).collect(),
         unstored_key_count: policy.count_unstored_keys(&new.payment, key_count) as u64,
     };
     Ok((check, new))

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use curlew_api::{
     ItemOutcome, LatestReaudits, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentLookup,
     PaymentQuery, PaymentResult, PaymentState, PaymentUpdate, Problem, ProblemKind, RefusalReason,
-    SubmitQuery, Wait,
+    SanctionsMatch, SubmitQuery, Wait,
 };
 
 use super::admission::{Admission, admit_payments};
@@ -71,7 +71,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     {
         return Ok(gateway.retry_schedule.reject_request(excess));
     }
-    let Admission { submission, mut rejections, payment_ids, is_array } = admission?;
+    let Admission { submission, mut rejections, matches, payment_ids, is_array } = admission?;
     if !is_array && let Some((_, error)) = rejections.pop_first() {
         return Err(error);
     }
@@ -90,7 +90,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         View::from_mark(is_unproven && states.contains(&PaymentState::Pending))
     };
     if is_streamed {
-        let stream = progress.wait_for_stream(rejections).await;
+        let stream = progress.wait_for_stream(rejections, matches).await;
         let view = create_view(stream.get_states());
         return Ok(
             (status_code, headers, view, super::STREAM_HEADERS, Body::new(stream)).into_response()
@@ -105,6 +105,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
             payment_id,
             state,
             problem,
+            sanctions_match: matches.select_mark(index, state),
             earlier_release: marked_indices.contains(&index),
         }
     };
@@ -167,8 +168,16 @@ async fn find_payments<B: GatewayBackend>(
     let describe = |(payment_id, result)| match result {
         Ok((state, reaudits)) => {
             let reaudits = LatestReaudits { incomplete: view.is_incomplete(), ..reaudits };
+            let sanctions_match =
+                SanctionsMatch::select_mark(PaymentState::get_outcome(state), || None);
             Ok(PaymentLookup {
-                result: PaymentResult { payment_id, state, problem: None, earlier_release: false },
+                result: PaymentResult {
+                    payment_id,
+                    state,
+                    sanctions_match,
+                    problem: None,
+                    earlier_release: false,
+                },
                 reaudits,
             })
         }

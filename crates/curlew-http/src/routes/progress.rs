@@ -13,7 +13,7 @@ use curlew_api::{PaymentState, PaymentUpdate, Wait};
 use hyper::body::Frame;
 use tokio::time::{Sleep, sleep};
 
-use super::admission::Rejections;
+use super::admission::{Matches, Rejections};
 use super::encode_lines;
 use crate::Submission;
 
@@ -27,6 +27,7 @@ pub(super) struct Progress {
     unsent_updates: Vec<(usize, PaymentState)>,
     /// Those that the stream has yet to send.
     rejections: Rejections,
+    matches: Matches,
 }
 
 impl Progress {
@@ -35,6 +36,7 @@ impl Progress {
             unfinished_count: submission.states.iter().filter(|s| !s.satisfies(wait)).count(),
             unsent_updates: Vec::new(),
             rejections: Rejections::new(),
+            matches: Matches::default(),
             submission,
             wait,
             timer: Box::pin(sleep(timeout)),
@@ -49,8 +51,8 @@ impl Progress {
 
     /// Returns the stream of states once it has a line or has ended. The response head then shares
     /// a write with the first line, and the client wakes once less (journal/gateway-api.md).
-    pub async fn wait_for_stream(mut self, rejections: Rejections) -> Self {
-        self.rejections = rejections;
+    pub async fn wait_for_stream(mut self, rejections: Rejections, matches: Matches) -> Self {
+        (self.rejections, self.matches) = (rejections, matches);
         let states = self.submission.states.iter().copied().enumerate();
         self.unsent_updates = states
             .filter(|(_, state)| *state != PaymentState::Pending || state.satisfies(self.wait))
@@ -119,6 +121,7 @@ impl HttpBody for Progress {
                 index,
                 state,
                 problem,
+                sanctions_match: self.matches.select_mark(index, state),
                 earlier_release: self.get_marked_indices().contains(&index),
             }
         });

@@ -42,6 +42,7 @@ async fn advice_needs_accepted_payment_and_verifies_once() {
             policy_version: POLICY_VERSION,
             verdicts,
             reaudits: Default::default(),
+            sanctions_match: None,
             unbound_id: false
         }
     );

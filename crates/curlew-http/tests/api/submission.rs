@@ -99,6 +99,7 @@ async fn wait_ends_with_pending_states() {
             payment_id: "0".into(),
             state: PaymentState::Pending,
             problem: None,
+            sanctions_match: None,
             earlier_release: false,
         };
         assert_eq!(read_json::<Vec<PaymentResult>>(response).await, [expected], "{query}");
@@ -162,6 +163,7 @@ async fn stream_omits_pending_payments_and_ends_at_timeout() {
             index: 0,
             state: build_accepted(0, None),
             problem: None,
+            sanctions_match: None,
             earlier_release: false
         }
     );

@@ -13,12 +13,14 @@ import { getToken } from "./token.js";
  * @property {boolean} unauthenticated
  * @property {boolean} earlier_key_encoding
  * @property {boolean} stored_keys_only
+ * @property {"unclassified"} [sanctions_match]
  *
  * @typedef {object} Transaction
  * @property {number} position
  * @property {string} member
  * @property {number} policy_version
  * @property {Record<Rule, Verdict>} verdicts
+ * @property {"unclassified"} [sanctions_match]
  * @property {"voidable" | "voided" | "final"} finality
  * @property {string} [settlement_date]
  * @property {string} [currency]

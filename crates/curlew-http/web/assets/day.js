@@ -42,7 +42,10 @@ const CSV_COLUMNS = {
   time: (row) => row.time,
   finality: (row) => row.finality,
   sanctions_reaudit_scope: (row) =>
-    row.reaudits?.sanctions?.stored_keys_only ? "stored_keys_only" : undefined,
+    row.reaudits?.sanctions?.stored_keys_only
+      ? "stored_keys_only"
+      : row.reaudits?.sanctions?.sanctions_match,
+  sanctions_match: (row) => row.sanctions_match,
 };
 
 /** The query of the rows that are shown. @type {Record<string, string>} */

@@ -12,7 +12,8 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{Digest, Keystore, merkle};
 use curlew_gateway::{FinalAdvice, Presentation, Request, Response};
 use curlew_http::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, RecencyQuery, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, PresentedAdvice, RecencyQuery,
+    VerifiedAdvice,
 };
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::add_reaudits;
@@ -21,7 +22,7 @@ use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_proof::{CompiledPolicy, Opening};
-use curlew_rules::{Finality, MemberId, Outcome, Payment};
+use curlew_rules::{Finality, MemberId, Outcome, Payment, PaymentRecord, SanctionsMatch};
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
@@ -38,6 +39,7 @@ type IndexedVerdicts = BTreeMap<u64, Result<(Arc<BatchRecord>, Outcome), Backend
 
 /// An advice whose certificate, if it has one, is verified.
 struct ReceivedAdvice {
+    record: PaymentRecord,
     payment: Payment,
     proof: AdviceProof,
     certificate: Option<TransactionCertificate>,
@@ -69,12 +71,13 @@ struct ValidAdvice {
     finality: Finality,
     /// The hash of the `payment_id`, if the opening binds that.
     id_digest: Option<Digest>,
+    sanctions_match: Option<SanctionsMatch>,
 }
 
 impl ValidAdvice {
     /// Returns what the advice log keeps. That has no finality, so it has only final payments.
     fn seal_rows(&self, key: &dyn Keystore) -> Option<FinalAdvice> {
-        let &Self { transaction, outcome, finality, id_digest } = self;
+        let &Self { transaction, outcome, finality, id_digest, .. } = self;
         let original_id = id_digest.map(|digest| OriginalId(transaction.member, digest));
         (finality == Finality::Final).then(|| FinalAdvice {
             transaction: seal_transaction(key, (transaction, outcome)),
@@ -85,20 +88,20 @@ impl ValidAdvice {
 
 pub(super) async fn verify_advices(
     backend: &Backend,
-    advices: Vec<(Payment, AdviceProof)>,
+    advices: Vec<PresentedAdvice>,
     AdviceVerificationQuery { idempotency_key, allow_unbound_id }: AdviceVerificationQuery,
 ) -> ItemResults<VerifiedAdvice> {
     let query_id = backend.select_query(RecencyQuery::Periodic).await?;
     let (network, beacon_key) = backend.get_beacon_key().await?;
     let certificate_network = network.clone();
-    let receive_advice = move |(payment, mut proof): (_, AdviceProof)| {
+    let receive_advice = move |PresentedAdvice { record, payment, mut proof }| {
         let verify = |document| {
             verify_certificate(&certificate_network, &beacon_key, proof.position, document)
         };
         let certificate = proof.certificate.take().map(verify).transpose().map_err(|reason| {
             BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
         })?;
-        Ok(ReceivedAdvice { payment, proof, certificate })
+        Ok(ReceivedAdvice { record, payment, proof, certificate })
     };
     let advices: Vec<Result<_, BackendError>> =
         run_blocking(|| Ok(advices.into_iter().map(receive_advice).collect())).await?;
@@ -164,7 +167,7 @@ pub(super) async fn verify_advices(
     );
     let mut presentations = presentations?;
     let describe_result = |(_, result): (_, Result<ValidAdvice, BackendError>)| {
-        let ValidAdvice { transaction, outcome, finality, id_digest } = result?;
+        let ValidAdvice { transaction, outcome, finality, id_digest, sanctions_match } = result?;
         let binds_id = id_digest.is_some();
         let AdvisedTransaction { position, policy_version, .. } = transaction;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
@@ -172,7 +175,15 @@ pub(super) async fn verify_advices(
         let is_new = std::mem::take(presentation.as_mut().map_err(|error| error.clone())?);
         let unknown = LatestReaudits { incomplete: true, ..Default::default() };
         let reaudits = reaudits.get(&position).copied().unwrap_or(unknown);
-        Ok(VerifiedAdvice { is_new, policy_version, outcome, finality, reaudits, binds_id })
+        Ok(VerifiedAdvice {
+            is_new,
+            policy_version,
+            outcome,
+            finality,
+            reaudits,
+            binds_id,
+            sanctions_match,
+        })
     };
     Ok(results.into_iter().map(describe_result).collect())
 }
@@ -338,8 +349,11 @@ fn check_advice(
         return Err(BackendError::Voided);
     }
     let id_digest = advice.payment.id_digest.filter(|_| opening.binds_payment_id());
+    let sanctions_match = SanctionsMatch::select_mark(Some(outcome), || {
+        advice.record.classify_match(policy.policy())
+    });
     (id_digest.is_some() || allow_unbound_id)
-        .then_some(ValidAdvice { transaction, outcome, finality, id_digest })
+        .then_some(ValidAdvice { transaction, outcome, finality, id_digest, sanctions_match })
         .ok_or(BackendError::UnboundAdvice)
 }
 

@@ -15,7 +15,7 @@ use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState,
-    RecencyQuery, Status, Submission, VerifiedAdvice,
+    PresentedAdvice, RecencyQuery, Status, Submission, VerifiedAdvice,
 };
 use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::get_holders;
@@ -32,7 +32,7 @@ use curlew_messages::maintenance::reaudit::KeyEncodingStart;
 use curlew_messages::shards::{Shard, ShardSet};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
-    Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SentTotals, SettlementDate,
+    Account, BalanceStatement, MemberId, MemberTotals, Policy, SentTotals, SettlementDate,
 };
 use tokio::sync::watch;
 
@@ -483,7 +483,7 @@ impl GatewayBackend for Backend {
 
     async fn verify_advices(
         &self,
-        advices: Vec<(Payment, AdviceProof)>,
+        advices: Vec<PresentedAdvice>,
         query: AdviceVerificationQuery,
     ) -> ItemResults<VerifiedAdvice> {
         advices::verify_advices(self, advices, query).await

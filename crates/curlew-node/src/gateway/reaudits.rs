@@ -59,6 +59,7 @@ pub(super) async fn list_verdicts(
             unauthenticated: is_unauthenticated,
             earlier_key_encoding: encoding_start.is_marked(rule, position),
             stored_keys_only: rule.covers_stored_keys_only(passes),
+            sanctions_match: rule.select_match_mark(passes),
         };
     let selected =
         verdicts.into_iter().filter(|verdict| member.is_none_or(|id| id == verdict.member));

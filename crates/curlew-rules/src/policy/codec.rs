@@ -12,7 +12,8 @@
 //! | each exemption, by ascending key | bucket (`u16`), fingerprint (`u64`), 1 if it is listed or else 0 (`u8`) |
 //! | to the end, each member whose eligibility is restricted, by ascending index | index (`u8`), first date (`u16`), and a `u8`: 0, 1 if it is removed, or 2 if it is removed and its last date (`u16`) follows |
 //!
-//! Version 1 ends after the buckets.
+//! The 2 highest bits of a listed key's fingerprint are its [`KeyBasis`]: 0 if unclassified, 1 if stated and 2 if
+//! guessed. Version 1 has only 0, and ends after the buckets.
 
 use super::{
     Eligibility, Exemption, LimitRow, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES,
@@ -20,11 +21,15 @@ use super::{
 };
 use crate::PolicyError::{self, InvalidEncoding};
 use crate::{
-    BUCKET_COUNT, Currency, MAX_MEMBER_COUNT, MemberId, Policy, ScreeningKey, SettlementDate,
-    SizeClass,
+    BUCKET_COUNT, Currency, KeyBasis, ListedKey, MAX_MEMBER_COUNT, MemberId, Policy, ScreeningKey,
+    SettlementDate, SizeClass,
 };
 
 pub(super) const VERSION: u8 = 2;
+
+/// Indexed by the bits of a fingerprint from [`BASIS_SHIFT`] on.
+const BASES: [KeyBasis; 3] = [KeyBasis::Unclassified, KeyBasis::Stated, KeyBasis::Guessed];
+const BASIS_SHIFT: u32 = 62;
 
 const fn compute_encoded_length(row_count: usize, key_count: usize, exempt_count: usize) -> usize {
     12 + 23 * row_count + 2 * BUCKET_COUNT + 8 * key_count + 11 * exempt_count
@@ -45,9 +50,21 @@ pub(super) fn encode_limit_row(row: &LimitRow, bytes: &mut Vec<u8>) {
     bytes.extend(row.daily_limit.to_le_bytes());
 }
 
-pub(super) fn encode_key(key: &ScreeningKey, bytes: &mut Vec<u8>) {
-    bytes.extend(key.bucket.to_le_bytes());
-    bytes.extend(key.fingerprint.to_le_bytes());
+pub(super) fn encode_key(listed: &ListedKey, bytes: &mut Vec<u8>) {
+    bytes.extend(listed.key.bucket.to_le_bytes());
+    bytes.extend(encode_fingerprint(listed));
+}
+
+fn encode_fingerprint(ListedKey { key, basis }: &ListedKey) -> [u8; 8] {
+    let code = BASES.iter().position(|it| it == basis).expect("BASES has every basis");
+    (key.fingerprint | (code as u64) << BASIS_SHIFT).to_le_bytes()
+}
+
+fn decode_key(bucket: u16, bytes: [u8; 8]) -> Result<ListedKey, PolicyError> {
+    let word = u64::from_le_bytes(bytes);
+    let &basis =
+        BASES.get((word >> BASIS_SHIFT) as usize).ok_or(PolicyError::InvalidSanctionsKey)?;
+    Ok(ListedKey { key: ScreeningKey { bucket, fingerprint: word % (1 << BASIS_SHIFT) }, basis })
 }
 
 impl Policy {
@@ -69,22 +86,21 @@ impl Policy {
         bytes.push(self.minimum_size_class.key_count() as u8);
         bytes.extend((self.limit_rows.len() as u32).to_le_bytes());
         self.limit_rows.iter().for_each(|row| encode_limit_row(row, &mut bytes));
-        let mut remaining_keys = self.sanctions_keys.as_slice();
-        for bucket in 0..BUCKET_COUNT as u16 {
-            let key_count = remaining_keys.partition_point(|key| key.bucket == bucket);
+        let mut keys = self.iter_active_keys();
+        for bounds in self.bucket_starts.windows(2) {
+            let key_count = bounds[1] - bounds[0];
             bytes.extend((key_count as u16).to_le_bytes());
-            for key in &remaining_keys[..key_count] {
-                bytes.extend(key.fingerprint.to_le_bytes());
+            for key in keys.by_ref().take(key_count as usize) {
+                bytes.extend(encode_fingerprint(&key));
             }
-            remaining_keys = &remaining_keys[key_count..];
         }
         if self.encoding_version == 1 {
             return bytes;
         }
         bytes.extend((self.exemptions.len() as u32).to_le_bytes());
-        for Exemption { key, is_listed } in &self.exemptions {
-            encode_key(key, &mut bytes);
-            bytes.push((*is_listed).into());
+        for &Exemption { key, basis } in &self.exemptions {
+            encode_key(&ListedKey { key, basis: basis.unwrap_or(BASES[0]) }, &mut bytes);
+            bytes.push(basis.is_some().into());
         }
         debug_assert_eq!(bytes.len(), length);
         for (&eligibility, index) in self.eligibilities.iter().zip(0..=u8::MAX) {
@@ -117,13 +133,16 @@ impl Policy {
         let rows: Vec<_> =
             (0..row_count).map(|_| decoder.read_limit_row()).collect::<Result<_, _>>()?;
         let keys = decoder.read_buckets()?;
+        if version == 1 && keys.iter().any(|it| it.basis != KeyBasis::Unclassified) {
+            return Err(PolicyError::InvalidSanctionsKey);
+        }
         let exemptions = if version == 1 { Vec::new() } else { decoder.read_exemptions()? };
         let restrictions = if version == 1 { Vec::new() } else { decoder.read_restrictions()? };
         if !decoder.0.is_empty() {
             return Err(InvalidEncoding("it has trailing bytes"));
         }
         if !rows.is_sorted_by(|left, right| left.scope() < right.scope())
-            || !keys.is_sorted_by(|left, right| left < right)
+            || !keys.is_sorted_by(|left, right| left.key < right.key)
         {
             return Err(InvalidEncoding("rows or keys are not in strictly ascending order"));
         }
@@ -172,9 +191,11 @@ impl<'a> Decoder<'a> {
         let exemption_count = u32::from_le_bytes(self.read_array()?);
         let read_exemption = |_| {
             let bucket = u16::from_le_bytes(self.read_array()?);
-            let key = ScreeningKey { bucket, fingerprint: u64::from_le_bytes(self.read_array()?) };
+            let ListedKey { key, basis } = decode_key(bucket, self.read_array()?)?;
             match self.read_array()? {
-                [flag @ (0 | 1)] => Ok(Exemption { key, is_listed: flag == 1 }),
+                [0] if basis == BASES[0] => Ok(Exemption { key, basis: None }),
+                [0] => Err(PolicyError::InvalidSanctionsKey),
+                [1] => Ok(Exemption { key, basis: Some(basis) }),
                 _ => Err(InvalidEncoding("the flag of an exemption is neither 0 nor 1")),
             }
         };
@@ -198,13 +219,14 @@ impl<'a> Decoder<'a> {
         Ok(restrictions)
     }
 
-    fn read_buckets(&mut self) -> Result<Vec<ScreeningKey>, PolicyError> {
+    fn read_buckets(&mut self) -> Result<Vec<ListedKey>, PolicyError> {
         let mut keys = Vec::with_capacity(self.0.len() / 8);
         for bucket in 0..BUCKET_COUNT as u16 {
             let key_count = usize::from(u16::from_le_bytes(self.read_array()?));
             let (words, _) = self.read_bytes(8 * key_count)?.as_chunks();
-            let fingerprints = words.iter().map(|&word| u64::from_le_bytes(word));
-            keys.extend(fingerprints.map(|fingerprint| ScreeningKey { bucket, fingerprint }));
+            for &word in words {
+                keys.push(decode_key(bucket, word)?);
+            }
         }
         Ok(keys)
     }

@@ -7,14 +7,14 @@ use curlew_crypto::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
 
 use super::{LimitRow, Policy, PolicyError, codec};
-use crate::ScreeningKey;
+use crate::{KeyBasis, ListedKey};
 
 /// A part of a policy that firms can replace without the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PolicyPart {
     /// The limit rows.
     Limits,
-    /// The keys of the sanctions lists, exempt ones included.
+    /// The keys of the sanctions lists with their bases, exempt ones included.
     SanctionsList,
     /// The exempt keys.
     Exemptions,
@@ -50,7 +50,7 @@ pub struct PartDifference {
     pub previous_count: u32,
     /// The items that only the new part has.
     pub added_count: u32,
-    /// The limit rows that keep their scope and get other limits.
+    /// The limit rows that keep their scope and get other limits, or the listed keys that get another basis.
     pub changed_count: u32,
     /// The items that only the previous part has.
     pub removed_count: u32,
@@ -95,13 +95,13 @@ impl PolicyDifference {
     /// Compares `next` with `previous`, or with empty parts if it is the first policy.
     pub fn compute(previous: Option<&Policy>, next: &Policy) -> Self {
         let policies = [previous, Some(next)];
-        let compare_keys = |list_keys: fn(&Policy) -> Vec<ScreeningKey>| {
+        let compare_keys = |list_keys: fn(&Policy) -> Vec<ListedKey>| {
             let mut keys = policies.map(|policy| policy.map(list_keys).unwrap_or_default());
             // The keys are at most 2 ascending runs, which the stable sort merges in linear time.
             keys.iter_mut().for_each(|keys| keys.sort());
             PartDifference::compute(
                 keys.each_ref().map(Vec::as_slice),
-                |&key| key,
+                |it| it.key,
                 codec::encode_key,
             )
         };
@@ -115,8 +115,11 @@ impl PolicyDifference {
                 PolicyPart::Limits,
                 PartDifference::compute(rows, LimitRow::scope, codec::encode_limit_row),
             ),
-            (PolicyPart::SanctionsList, compare_keys(|policy| policy.iter_list_keys().collect())),
-            (PolicyPart::Exemptions, compare_keys(|policy| policy.iter_exempt_keys().collect())),
+            (PolicyPart::SanctionsList, compare_keys(|policy| policy.iter_listed_keys().collect())),
+            (
+                PolicyPart::Exemptions,
+                compare_keys(|policy| KeyBasis::Unclassified.label_keys(policy.iter_exempt_keys())),
+            ),
             (
                 PolicyPart::MinimumSizeClass,
                 PartDifference::compute(slots, |&slot| slot, |&slot, bytes| bytes.push(slot)),
@@ -166,10 +169,10 @@ impl PolicyDifference {
     /// Returns `base` with the changed parts taken from `source`.
     pub fn merge_policies(&self, source: &Policy, base: &Policy) -> Result<Policy, PolicyError> {
         let select_policy = |part| if self.0.contains_key(&part) { source } else { base };
-        let mut policy = Policy::new(
+        let mut policy = Policy::from_listed_keys(
             base.member_count,
             select_policy(PolicyPart::Limits).limit_rows.iter().copied(),
-            select_policy(PolicyPart::SanctionsList).iter_list_keys(),
+            select_policy(PolicyPart::SanctionsList).iter_listed_keys().collect(),
             select_policy(PolicyPart::MinimumSizeClass).minimum_size_class,
         )?;
         policy.eligibilities.clone_from(&base.eligibilities);
@@ -193,6 +196,9 @@ impl fmt::Display for PolicyDifference {
                 format!("add {added_count} and remove {removed_count} of {previous_count}");
             match part {
                 PolicyPart::Limits => format!("limits: change {changed_count}, {counts} rows"),
+                PolicyPart::SanctionsList if changed_count > 0 => {
+                    format!("sanctions list: reclassify {changed_count}, {counts} keys")
+                }
                 PolicyPart::SanctionsList => format!("sanctions list: {counts} keys"),
                 PolicyPart::Exemptions => format!("exemptions: {counts} keys"),
                 PolicyPart::MinimumSizeClass => {

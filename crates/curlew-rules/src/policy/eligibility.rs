@@ -47,7 +47,7 @@ impl Policy {
     /// Returns this policy for one member for each of `eligibilities`. The limit rows stay, so a new
     /// member has the limits of the rows with `*`, and a removed one keeps its own.
     pub fn replace_members(&self, eligibilities: &[Eligibility]) -> Result<Self, PolicyError> {
-        let (rows, keys) = (self.limit_rows.clone(), self.sanctions_keys.clone());
+        let (rows, keys) = (self.limit_rows.clone(), self.iter_active_keys().collect());
         let mut policy =
             Self::from_sorted(eligibilities.len(), rows, keys, self.minimum_size_class)?;
         policy.exemptions.clone_from(&self.exemptions);

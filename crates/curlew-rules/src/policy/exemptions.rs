@@ -5,7 +5,7 @@
 //! the exemption restores it without the list files.
 
 use super::{Policy, PolicyError};
-use crate::ScreeningKey;
+use crate::{KeyBasis, ListedKey, ScreeningKey};
 
 /// The most exempt keys in a policy.
 pub const MAX_EXEMPT_KEY_COUNT: usize = 50_000;
@@ -15,8 +15,8 @@ pub const MAX_EXEMPT_KEY_COUNT: usize = 50_000;
 pub struct Exemption {
     /// The cleared key.
     pub key: ScreeningKey,
-    /// Whether the sanctions lists of the policy have `key`.
-    pub is_listed: bool,
+    /// The basis of `key`, if the sanctions lists of the policy have it.
+    pub basis: Option<KeyBasis>,
 }
 
 impl Policy {
@@ -26,13 +26,16 @@ impl Policy {
         &self,
         exempt_keys: impl IntoIterator<Item = ScreeningKey>,
     ) -> Result<Self, PolicyError> {
-        let mut keys = Vec::from_iter(self.iter_list_keys());
+        let mut keys = Vec::from_iter(self.iter_listed_keys());
         keys.sort();
-        let create_exemption = |key| Exemption { key, is_listed: keys.binary_search(&key).is_ok() };
+        let create_exemption = |key| {
+            let index = keys.binary_search_by_key(&key, |it| it.key).ok();
+            Exemption { key, basis: index.map(|index| keys[index].basis) }
+        };
         let mut exemptions: Vec<_> = exempt_keys.into_iter().map(create_exemption).collect();
         exemptions.sort_unstable();
         exemptions.dedup();
-        keys.retain(|&key| exemptions.binary_search(&Exemption { key, is_listed: true }).is_err());
+        keys.retain(|listed| exemptions.binary_search_by_key(&listed.key, |it| it.key).is_err());
         let rows = self.limit_rows.clone();
         let mut policy = Self::from_sorted(self.member_count, rows, keys, self.minimum_size_class)?;
         policy.set_exemptions(exemptions)?;
@@ -53,8 +56,13 @@ impl Policy {
 
     /// Returns the keys of the sanctions lists as they were loaded, exempt keys included, unsorted.
     pub fn iter_list_keys(&self) -> impl Iterator<Item = ScreeningKey> {
-        let listed_exemptions = self.exemptions.iter().filter(|exemption| exemption.is_listed);
-        self.sanctions_keys.iter().copied().chain(listed_exemptions.map(|exemption| exemption.key))
+        self.iter_listed_keys().map(|it| it.key)
+    }
+
+    /// Returns [`Self::iter_list_keys`] with their bases.
+    pub fn iter_listed_keys(&self) -> impl Iterator<Item = ListedKey> {
+        let to_listed_key = |&Exemption { key, basis }| Some(ListedKey { key, basis: basis? });
+        self.iter_active_keys().chain(self.exemptions.iter().filter_map(to_listed_key))
     }
 
     /// Validates and stores `exemptions`. The caller sets the digest.

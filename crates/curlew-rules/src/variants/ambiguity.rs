@@ -60,12 +60,18 @@ pub fn find_shortened_business_name(name: &str, listed_keys: &[ScreeningKey]) ->
     })
 }
 
-/// Whether `text` has the syntax of `Doe, Jane`, and is listed only if `Doe` is its party's whole name.
-pub fn matches_only_by_family_name(text: &str, is_listed: impl Fn(ScreeningKey) -> bool) -> bool {
-    let has_match = |text: &str| derive_party_keys(text).into_iter().any(&is_listed);
-    split_inverted_name(text).is_some_and(|(family_name, given_names)| {
-        has_match(text) && !has_match(&format!("{family_name} {given_names}"))
-    })
+/// Returns the keys that a list states by giving `name` the type `kind`. Without a type, those are the keys of
+/// the only type that the text allows, or else those that all types share.
+pub fn expand_stated_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
+    let is_inverted = || name.split_once(',').is_some_and(|(_, rest)| is_given_names(rest.trim()));
+    let stated_kind = match kind {
+        EntryKind::Unknown if !may_be_person(name) => EntryKind::Organization,
+        EntryKind::Unknown if is_inverted() => EntryKind::Person,
+        // A vehicle has only the spellings of its name.
+        EntryKind::Unknown => EntryKind::Vehicle,
+        _ => kind,
+    };
+    expand_listed_name(name, stated_kind)
 }
 
 /// Returns `Doe Jane` for the `name` `Doe, Jane` of a party that is known to be a person. It lacks only the

@@ -131,6 +131,12 @@ pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
     reduced.derive_key()
 }
 
+/// Returns [`derive_reduced_key`] if it takes a possible personal name for a legal form, as in `Åsa Bengtsson`.
+pub(super) fn derive_guessed_company_key(name: &str) -> Option<ScreeningKey> {
+    let is_guess = ReducedName::new(name).family.is_some() && may_be_person(name);
+    derive_reduced_key(name).filter(|_| is_guess)
+}
+
 /// Returns [`ScreeningKey::for_single_name`] if `name` without its legal forms could be one family name.
 pub(super) fn derive_single_name_key(name: &str) -> Option<ScreeningKey> {
     let words = ReducedName::new(name).words;
@@ -264,7 +270,7 @@ fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
 
 /// Whether `name` has no business term other than particles, initials, titles, terms that may be
 /// personal names, as in `Jane West`, and a family name of one word, as in `Trading, Jane`.
-pub(super) fn may_be_person(name: &str) -> bool {
+pub fn may_be_person(name: &str) -> bool {
     let all_words = Words::new(name);
     let is_generic = all_words.count_generic_words() == all_words.word_count();
     let is_personal_name = |word: &[u8]| !is_generic && TABLES.personal_names.contains(word);

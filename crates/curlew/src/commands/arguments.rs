@@ -265,7 +265,7 @@ impl PolicyArguments {
         Ok(PolicyUpdate {
             limit_rows: self.limits.as_ref().map(|path| read_limits(path, members)).transpose()?,
             sanctions_keys: (!lists.is_empty())
-                .then(|| lists.iter().flat_map(|list| list.keys()).copied().collect()),
+                .then(|| lists.iter().flat_map(SanctionsList::iter_listed_keys).collect()),
             exempt_keys: self.exempt.as_ref().map(read_exemptions).transpose()?,
             minimum_size_class: self.minimum_size_class,
             max_removed_key_count: self.allow_removal,

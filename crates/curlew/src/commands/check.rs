@@ -5,7 +5,6 @@ use std::pin::pin;
 use clap::Args;
 use curlew_client::api::{PaymentCheck, Problem};
 use curlew_client::{Client, ClientError};
-use curlew_formats::MatchAssumption;
 use futures::{TryStreamExt, stream};
 
 use super::arguments::{PaymentFileArguments, TargetArguments};
@@ -13,18 +12,19 @@ use crate::bulk::{CHUNK_CONCURRENCY, RequestSplitter, send_by_member};
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{MAX_ERROR_COUNT, Row, fail_on_errors};
 
-const COLUMNS: [&str; 8] = [
+const COLUMNS: [&str; 9] = [
     "member",
     "payment_id",
     "counterparty_limit",
     "sanctions",
     "matched_fields",
+    "sanctions_match",
     "policy_version",
     "unstored_key_count",
     "ambiguous_fields",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 5;
+const FIRST_JSON_COLUMN: usize = 6;
 
 #[derive(Args)]
 pub struct CheckArguments {
@@ -59,7 +59,10 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
                     partly_stored_count += u64::from(check.unstored_key_count > 0);
                     has_match |= !check.matched_fields.is_empty();
                     for field in &check.ambiguous_fields {
-                        let cause = format!("{field}: {}", MatchAssumption::WholeName);
+                        let cause = format!(
+                            "{field}: matches only if its first part, or another part, is a whole name or \
+                             a BIC, or if the entry has a type or parts that its list does not state"
+                        );
                         print_notice!("warning: {}", file.locate_error(line, cause));
                     }
                     let cells = [
@@ -68,6 +71,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
                         check.counterparty_limit.into(),
                         check.sanctions.into(),
                         Cell::List(&check.matched_fields),
+                        check.sanctions_match.into(),
                         check.policy_version.into(),
                         check.unstored_key_count.into(),
                         Cell::List(&check.ambiguous_fields),
@@ -83,7 +87,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
     if has_match {
         // A gateway has only the hashed list.
         print_notice!(
-            "`curlew screen` names the entry of a match, and says whether that entry is ambiguous"
+            "`curlew screen` names the entry of a match, and the remedy for an ambiguous one"
         );
     }
     if partly_stored_count > 0 {

@@ -127,7 +127,7 @@ fn read_sample_policy(cluster: &LocalCluster) -> anyhow::Result<PolicyUpdate> {
     Ok(PolicyUpdate {
         limit_rows: Some(read_limits(write_sample("limits.csv", LIMITS)?, cluster.members())?),
         sanctions_keys: Some(
-            read_sanctions(write_sample("sanctions.txt", SANCTIONS)?)?.keys().to_vec(),
+            read_sanctions(write_sample("sanctions.txt", SANCTIONS)?)?.iter_listed_keys().collect(),
         ),
         ..PolicyUpdate::default()
     })

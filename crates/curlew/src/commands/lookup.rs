@@ -19,7 +19,7 @@ use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
 use crate::reaudit_marks::{format_scope, report_marks};
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 14] = [
     "member",
     "payment_id",
     "status",
@@ -31,11 +31,12 @@ const COLUMNS: [&str; 13] = [
     "sanctions_reaudit",
     "finality",
     "sanctions_reaudit_scope",
+    "sanctions_match",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 11;
+const FIRST_JSON_COLUMN: usize = 12;
 const CHUNK_ID_COUNT: usize = 1024;
 
 #[derive(Args)]
@@ -84,8 +85,10 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
     let (mut is_incomplete, mut first_failure, mut failure_count) = (false, None, 0u64);
     while let Some(chunk) = results.try_next().await? {
         for ((member, payment_id), result) in chunk {
-            let (state, reaudits) = match result {
-                Ok(PaymentLookup { result, reaudits }) => (Some(result.state), reaudits),
+            let (state, sanctions_match, reaudits) = match result {
+                Ok(PaymentLookup { result, reaudits }) => {
+                    (Some(result.state), result.sanctions_match, reaudits)
+                }
                 Err(problem) if problem.kind == ProblemKind::NotFound => Default::default(),
                 Err(problem) => {
                     first_failure.get_or_insert((payment_id, problem.detail));
@@ -113,6 +116,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
                 reaudits.sanctions.map(|latest| latest.verdict).into(),
                 state.and_then(PaymentState::get_finality).into(),
                 format_scope(reaudits).into(),
+                sanctions_match.into(),
                 limit_marks.into(),
                 sanctions_marks.into(),
             ];

@@ -23,7 +23,7 @@ use crate::submit::{
     PaymentReport, SubmitOptions, check_file, is_repetition, retry_request, submit_file,
 };
 
-const SUBMIT_COLUMNS: [&str; 13] = [
+const SUBMIT_COLUMNS: [&str; 14] = [
     "member",
     "payment_id",
     "status",
@@ -32,6 +32,7 @@ const SUBMIT_COLUMNS: [&str; 13] = [
     "counterparty_limit",
     "sanctions",
     "finality",
+    "sanctions_match",
     "reason",
     "policy_version",
     "accept_ms",
@@ -40,7 +41,7 @@ const SUBMIT_COLUMNS: [&str; 13] = [
 ];
 
 /// The number of leading [`SUBMIT_COLUMNS`] that CSV has. A table also has `reason`.
-const SUBMIT_CSV_COLUMN_COUNT: usize = 8;
+const SUBMIT_CSV_COLUMN_COUNT: usize = 9;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -145,6 +146,7 @@ fn build_submit_row<'a>(
         verdicts.counterparty_limit.into(),
         verdicts.sanctions.into(),
         report.state.get_finality().into(),
+        report.sanctions_match.into(),
         report.state.get_refusal_reason().into(),
         report.state.get_policy_version().into(),
         report.accept_latency.map(to_milliseconds).into(),

@@ -25,13 +25,14 @@ use crate::progress;
 use crate::reaudit::VerdictReader;
 
 /// Only JSON has the last three columns.
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 10] = [
     "position",
     "member",
     "rule",
     "policy_version",
     "verdict",
     "stored_keys_only",
+    "sanctions_match",
     "unverified",
     "unauthenticated",
     "earlier_key_encoding",
@@ -457,6 +458,7 @@ fn write_rows(
             policy.version.into(),
             api::Verdict::from(result.passes).into(),
             rule.covers_stored_keys_only(result.passes).into(),
+            rule.select_match_mark(result.passes).into(),
             result.is_unverified.into(),
             result.is_unauthenticated.into(),
             encoding_start.is_marked(rule, result.position).into(),

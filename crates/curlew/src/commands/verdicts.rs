@@ -21,7 +21,7 @@ use crate::ledger_listing::LedgerListing;
 use crate::output::{Cell, Format, RowWriter};
 use crate::reaudit_marks::{format_scope, report_marks};
 
-const COLUMNS: [&str; 17] = [
+const COLUMNS: [&str; 18] = [
     "position",
     "member",
     "well_formed",
@@ -34,6 +34,7 @@ const COLUMNS: [&str; 17] = [
     "time",
     "finality",
     "sanctions_reaudit_scope",
+    "sanctions_match",
     "policy_version",
     "counterparty_limit_reaudit_version",
     "sanctions_reaudit_version",
@@ -41,7 +42,7 @@ const COLUMNS: [&str; 17] = [
     "sanctions_reaudit_marks",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 12;
+const FIRST_JSON_COLUMN: usize = 13;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -134,6 +135,7 @@ fn format_row<T>(
         time.as_deref().into(),
         transaction.finality.into(),
         format_scope(transaction.reaudits).into(),
+        transaction.sanctions_match.into(),
         transaction.policy_version.into(),
         counterparty_limit.map(|latest| latest.policy_version).into(),
         sanctions.map(|latest| latest.policy_version).into(),
@@ -279,6 +281,7 @@ mod tests {
             unauthenticated: true,
             earlier_key_encoding: true,
             stored_keys_only: false,
+            sanctions_match: None,
         });
         let mut output = Vec::new();
         let mut rows = RowWriter::new(&mut output, Format::Json, &COLUMNS).unwrap();

@@ -15,7 +15,7 @@ use curlew_messages::certificate::{
     Claims, DailyCertificate, ReauditCertificate, TransactionCertificate,
 };
 use curlew_node::config::load_genesis;
-use curlew_rules::{Finality, ObjectsOnly};
+use curlew_rules::{Finality, ObjectsOnly, SanctionsMatch};
 use futures::TryStreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,7 +26,7 @@ use crate::bulk::{Documents, read_documents};
 use crate::output::{Cell, Format, RowWriter, print_object};
 
 /// The fields of a row. Each kind of certificate has some of the claims among them.
-const COLUMNS: [&str; 22] = [
+const COLUMNS: [&str; 23] = [
     "index",
     "valid",
     "position",
@@ -49,6 +49,7 @@ const COLUMNS: [&str; 22] = [
     "earlier_key_encoding",
     "stored_keys_only",
     "finality",
+    "sanctions_match",
 ];
 
 /// The claims that identify a verdict. Two certificates of one verdict can have different signers.
@@ -79,7 +80,8 @@ struct Verification {
 
 pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
     let genesis = load_genesis(&arguments.genesis)?;
-    let verify = |Document(document)| verify_certificate(document, &genesis, arguments);
+    let verify =
+        |Document(document)| verify_certificate(document, &genesis, arguments).map(add_match_mark);
     let chunks = match read_documents(&arguments.file, "certificate").await? {
         Documents::Many(chunks) => chunks,
         Documents::Single(document) => {
@@ -116,6 +118,15 @@ pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::
     ensure!(count > 0, "{} has no certificate", arguments.file.display());
     ensure!(invalid_count == 0, "{invalid_count} of {count} certificates are invalid");
     Ok(())
+}
+
+/// Marks a failure of `sanctions` among `claims`. A certificate has no parties, so it classifies none.
+fn add_match_mark(mut claims: Value) -> Value {
+    let fails_first_audit = claims["well_formed"] == "pass" && claims["sanctions"] == "fail";
+    if fails_first_audit || (claims["rule"] == "sanctions" && claims["verdict"] == "fail") {
+        claims["sanctions_match"] = SanctionsMatch::Unclassified.name().into();
+    }
+    claims
 }
 
 /// Returns the claims that `document` proves.

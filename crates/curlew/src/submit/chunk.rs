@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use curlew_client::api::{PaymentState, PaymentUpdate, Wait};
 use curlew_client::{Client, ClientError};
-use curlew_rules::{MemberId, PaymentRecord};
+use curlew_rules::{MemberId, PaymentRecord, SanctionsMatch};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
@@ -31,6 +31,8 @@ pub struct PaymentReport {
     pub payment_id: String,
     /// Its progress.
     pub state: PaymentState,
+    /// Whether a failure of `sanctions` rests on a guess.
+    pub sanctions_match: Option<SanctionsMatch>,
     /// Whether the payments of an earlier release allow no full comparison with this one.
     pub earlier_release: bool,
     /// The time from sending to acceptance.
@@ -95,6 +97,7 @@ impl ChunkSender {
                 member,
                 payment_id: record.payment_id.clone(),
                 state: PaymentState::Pending,
+                sanctions_match: None,
                 earlier_release: false,
                 accept_latency: None,
                 verdict_latency: None,
@@ -147,9 +150,11 @@ impl ChunkSender {
                 progress_time.send_replace(Instant::now());
             }
             let latency = start.elapsed();
-            for PaymentUpdate { index, state, problem, earlier_release } in updates {
+            for PaymentUpdate { index, state, sanctions_match, problem, earlier_release } in updates
+            {
                 let report = &mut reports[index];
                 (report.state, report.rejection) = (state, problem.map(|it| it.detail));
+                report.sanctions_match = sanctions_match;
                 report.earlier_release |= earlier_release;
                 report.accept_latency =
                     report.accept_latency.or(state.get_position().and(Some(latency)));

@@ -90,6 +90,7 @@ fn advice_opens_only_its_own_payment_and_only_once() {
         "position": advice["position"], "member": "m01", "valid": true,
         "well_formed": "pass", "counterparty_limit": "pass", "sanctions": "pass",
         "counterparty_limit_reaudit": null, "sanctions_reaudit": null, "sanctions_reaudit_scope": null,
+        "sanctions_match": null,
         "counterparty_limit_reaudit_marks": null, "sanctions_reaudit_marks": null,
         "reaudits_incomplete": false, "unbound_id": false, "finality": "final",
     }]);

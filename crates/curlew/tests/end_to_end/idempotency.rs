@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use crate::harness::{TestCluster, select_columns};
 
-const RESULT_COLUMNS: [&str; 8] = [
+const RESULT_COLUMNS: [&str; 9] = [
     "member",
     "payment_id",
     "status",
@@ -14,6 +14,7 @@ const RESULT_COLUMNS: [&str; 8] = [
     "counterparty_limit",
     "sanctions",
     "finality",
+    "sanctions_match",
 ];
 
 #[test]

@@ -33,7 +33,7 @@ fn list_expected(payments: &[Value], rule: &str, passes: impl Fn(usize) -> bool)
     let create_row = |(index, payment): (usize, &Value)| {
         let (position, member) = (&payment["position"], &payment["member"]);
         let verdict = if passes(index) { "pass" } else { "fail" };
-        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false, "unauthenticated": false, "earlier_key_encoding": false, "stored_keys_only": rule == "sanctions" && passes(index) })
+        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false, "unauthenticated": false, "earlier_key_encoding": false, "stored_keys_only": rule == "sanctions" && passes(index), "sanctions_match": (rule == "sanctions" && !passes(index)).then_some("unclassified") })
     };
     let mut rows: Vec<_> = payments.iter().enumerate().map(create_row).collect();
     rows.sort_by_key(|row| row["position"].as_u64());
@@ -44,7 +44,10 @@ fn list_expected(payments: &[Value], rule: &str, passes: impl Fn(usize) -> bool)
 fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
     let cluster = TestCluster::start(2);
     let csv = cluster.run_command("reaudit --rule sanctions --wait --output csv").expect_success();
-    assert_eq!(csv, "position,member,rule,policy_version,verdict,stored_keys_only\n");
+    assert_eq!(
+        csv,
+        "position,member,rule,policy_version,verdict,stored_keys_only,sanctions_match\n"
+    );
     set_policy(&cluster, "*,*,EUR,250.00,1", &["D1".into(), "D2".into()]);
     let payments = submit_payments(&cluster);
     let original = cluster.wait_for_listing(PAYMENT_COUNT);

@@ -20,6 +20,8 @@ pub fn check_listings(cluster: &TestCluster, mut listing: Vec<Value>, reaudits: 
             listed[format!("{rule}_reaudit_version")] = row["policy_version"].clone();
             if row["stored_keys_only"] == true {
                 listed["sanctions_reaudit_scope"] = "stored_keys_only".into();
+            } else if rule == "sanctions" {
+                listed["sanctions_reaudit_scope"] = "unclassified".into();
             }
         }
     }

@@ -1,8 +1,11 @@
 //! The auditors, a re-audit and `curlew screen` agree on which parties are listed.
 
+use curlew_client::api::{SubmitQuery, Wait};
 use serde_json::{Value, json};
 
-use crate::harness::{Execution, PAYMENT_HEADER, TestCluster, select_columns};
+use crate::harness::{
+    Execution, PAYMENT_HEADER, TIMEOUT, TestCluster, format_pacs008, select_columns,
+};
 
 const LIST: &str = "Shrikebank Joint Stock Company\nIvo Petrovich Ploversky\nWhimbrel\n\
     Redshank Overseas Shipping and Trading Ltd\nCommercial Bank JSC\nSHRKGB2L # added in May\n";
@@ -171,4 +174,76 @@ fn policy_set_screen_and_check_report_an_ambiguous_name() {
     assert_notices(&execution, &["line 2: creditor_name: matches only if its first part"]);
     let actual = select_columns(&execution.expect_rows(), &["sanctions", "ambiguous_fields"]);
     assert_eq!(json!(actual), json!([["fail", ["creditor_name"]], ["fail", []], ["pass", []]]));
+}
+
+/// Writes a payment to each of `names`, whose index is its id.
+fn write_named_payments(cluster: &TestCluster, names: &[&str]) {
+    let format_row = |(id, name)| format!("{id},m01,m02,D1,C1,1,EUR,2027-01-08,\"{name}\"\n");
+    let rows = String::from_iter(names.iter().enumerate().map(format_row));
+    cluster.write_file("p.csv", format!("{PAYMENT_HEADER},creditor_name\n{rows}"));
+}
+
+/// Returns the `sanctions_match` of each row of the command with `arguments`.
+fn read_match_marks(cluster: &TestCluster, arguments: &str) -> Value {
+    let rows = cluster.run_command(arguments).expect_rows();
+    Value::from_iter(rows.iter().map(|row| row.get("sanctions_match").unwrap().clone()))
+}
+
+#[test]
+fn failure_says_whether_it_rests_on_a_guess_in_every_answer() {
+    let cluster = TestCluster::start(1);
+    cluster.write_file("list.txt", "Castillo S.A.\nSparkasse Knot Dunlin\n");
+    cluster.run_command("policy set --sanctions list.txt --allow-large-removal").expect_success();
+    let names = ["Castillo, Maria", "Sparkasse Dunlin", "Castillo SA", "Maria Castillo"];
+    write_named_payments(&cluster, &names);
+    let classified = json!(["ambiguous", "ambiguous", "unambiguous", null]);
+    let unclassified = json!(["unclassified", "unclassified", "unclassified", null]);
+    assert_eq!(read_match_marks(&cluster, "check p.csv"), classified);
+    assert_eq!(read_match_marks(&cluster, "submit p.csv --wait"), classified);
+    for format in ["table", "csv"] {
+        let arguments = format!("submit p.csv --wait --cluster cluster --output {format}");
+        let output = cluster.run_offline(&arguments).expect_success();
+        assert_eq!(output.matches("ambiguous").count(), 3, "{output}");
+    }
+
+    // Without the parties, no answer claims certainty or distinguishes the failures.
+    assert_eq!(read_match_marks(&cluster, "lookup p.csv"), unclassified);
+    let get_expected = |verdict: &Value| json!((verdict == "fail").then_some("unclassified"));
+    for row in cluster.wait_for_listing(names.len()) {
+        assert_eq!(row["sanctions_match"], get_expected(&row["sanctions"]));
+    }
+    cluster.write_file("c.json", cluster.run_command("certificate --failed").expect_success());
+    let rows = cluster.run_offline("verify c.json --genesis cluster/genesis.json --output json");
+    assert_eq!(select_columns(&rows.expect_rows(), &["sanctions_match"]), [["unclassified"]; 3]);
+
+    cluster.run_command("cluster stop m01").expect_success();
+    std::fs::remove_dir_all(cluster.get_path("cluster/nodes/m01/data")).unwrap();
+    cluster.run_command("cluster start m01 --disk-lost").expect_success();
+    assert_eq!(read_match_marks(&cluster, "submit p.csv --wait"), classified);
+
+    // The new list would give the second failure as unambiguous.
+    cluster.write_file("list.txt", "Castillo S.A.\nSparkasse Knot Dunlin\nSparkasse Dunlin\n");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    assert_eq!(read_match_marks(&cluster, "submit p.csv --wait"), unclassified);
+    let expected = json!(["ambiguous", "unambiguous", "unambiguous", null]);
+    assert_eq!(read_match_marks(&cluster, "check p.csv"), expected);
+    let reaudits = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
+    assert_eq!(reaudits.iter().filter(|row| row["verdict"] == "fail").count(), 3);
+    for row in reaudits {
+        assert_eq!(row["sanctions_match"], get_expected(&row["verdict"]));
+    }
+    let rows = cluster.run_command("lookup p.csv --failed").expect_rows();
+    assert_eq!(select_columns(&rows, &["sanctions_reaudit_scope"]), [["unclassified"]; 3]);
+    cluster.write_file(
+        "advice.json",
+        cluster.run_command("advice create p.csv --all").expect_success(),
+    );
+    assert_eq!(read_match_marks(&cluster, "advice verify advice.json"), classified);
+
+    // A response that is no stream has the mark too.
+    let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), cluster.create_client("m01"));
+    let message = format_pacs008("M", 1, 1, "2027-01-08").replace("Stilt", names[0]);
+    let query = SubmitQuery { wait: Wait::Verdict, ..Default::default() };
+    let results = runtime.block_on(client.submit_messages(message, query, TIMEOUT)).unwrap();
+    assert_eq!(json!(results)[0]["sanctions_match"], "ambiguous");
 }

@@ -100,7 +100,7 @@ fn listing_is_in_ledger_order_and_resumes_from_any_position() {
     let header = cluster.run_command("verdicts --from 99999999 --output csv").expect_success();
     assert_eq!(
         header,
-        "position,member,well_formed,counterparty_limit,sanctions,counterparty_limit_reaudit,sanctions_reaudit,settlement_date,currency,time,finality,sanctions_reaudit_scope\n"
+        "position,member,well_formed,counterparty_limit,sanctions,counterparty_limit_reaudit,sanctions_reaudit,settlement_date,currency,time,finality,sanctions_reaudit_scope,sanctions_match\n"
     );
 
     // The follower's gateway restarts in the middle of the stream.

@@ -81,3 +81,22 @@ fn only_the_sanctions_reaudit_of_an_earlier_payment_is_marked() {
     let stored = verify_certificate(&cluster, &format!("{DIRECTORY}/certificates/reaudit.json"));
     assert_eq!(stored.expect_json()[MARK], true);
 }
+
+#[test]
+fn stored_list_gives_unclassified_matches_until_it_is_loaded_again() {
+    let (cluster, _) = extract_cluster_from("fixture/../0.3.0/clusters.tar.xz", "busy");
+    cluster.run_command("cluster up --round-trip-ms 0").expect_success();
+    let date = curlew_devnet::workload::get_current_date().unwrap();
+    let submit_payment = |id: &str| {
+        cluster.write_payments("new.csv", &[format!("{id},m01,m02,D1,XBLKGB2L,1.00,EUR,{date}")]);
+        let row = cluster.run_command("submit new.csv --wait").expect_rows().remove(0);
+        json!([row["sanctions"], row["sanctions_match"]])
+    };
+    assert_eq!(submit_payment("before"), json!(["fail", "unclassified"]));
+    // It needs no confirmation of a removal.
+    let change = cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt");
+    let change = change.expect_json();
+    assert_eq!(change["removed_sanctions_keys"], 0, "{change}");
+    assert!(change["description"].as_str().unwrap().contains("reclassify"), "{change}");
+    assert_eq!(submit_payment("after"), json!(["fail", "unambiguous"]));
+}

@@ -10,8 +10,8 @@ use curlew_api::{
 };
 use curlew_crypto::Hasher;
 use curlew_http::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState, Status,
-    Submission, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState,
+    PresentedAdvice, Status, Submission, VerifiedAdvice,
 };
 use curlew_rules::{
     Account, BalanceStatement, CounterpartyTotal, Currency, MemberId, MemberTotals, Outcome,
@@ -319,6 +319,7 @@ impl GatewayBackend for TestBackend {
             unauthenticated: false,
             earlier_key_encoding: false,
             stored_keys_only: false,
+            sanctions_match: None,
         };
         Ok((rule == ReauditRule::Sanctions).then_some(ReauditPage {
             verdicts: vec![verdict],
@@ -359,11 +360,12 @@ impl GatewayBackend for TestBackend {
 
     async fn verify_advices(
         &self,
-        advices: Vec<(Payment, AdviceProof)>,
+        advices: Vec<PresentedAdvice>,
         _: curlew_api::AdviceVerificationQuery,
     ) -> ItemResults<VerifiedAdvice> {
         let mut state = self.lock_state();
-        let verify_advice = |(payment, AdviceProof { position, opening, .. })| {
+        let verify_advice = |PresentedAdvice { payment, proof, .. }| {
+            let AdviceProof { position, opening, .. } = proof;
             state.get_transaction(position).ok_or(BackendError::NotAccepted)?;
             if opening != compute_opening(position, &payment) {
                 return Err(BackendError::Mismatch("the commitment differs".into()));
@@ -376,6 +378,7 @@ impl GatewayBackend for TestBackend {
                 outcome: Outcome::PASS,
                 reaudits: Default::default(),
                 binds_id: true,
+                sanctions_match: None,
             })
         };
         Ok(advices.into_iter().map(verify_advice).collect())

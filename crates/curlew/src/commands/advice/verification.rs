@@ -22,7 +22,7 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::reaudit_marks::{format_scope, report_marks};
 
-const RECEIPT_COLUMNS: [&str; 15] = [
+const RECEIPT_COLUMNS: [&str; 16] = [
     "position",
     "member",
     "valid",
@@ -36,13 +36,14 @@ const RECEIPT_COLUMNS: [&str; 15] = [
     "unbound_id",
     "finality",
     "sanctions_reaudit_scope",
+    "sanctions_match",
     "counterparty_limit_reaudit_marks",
     "sanctions_reaudit_marks",
 ];
 /// The result of a single advice lacks this column.
 const ERROR_COLUMN: usize = 6;
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 13;
+const FIRST_JSON_COLUMN: usize = 14;
 
 /// A request waits up to 500 ms for the gateway's next proof of recency.
 const REQUEST_CONCURRENCY: usize = 16;
@@ -98,6 +99,7 @@ impl ReceiptRow {
             receipt.map(|it| it.unbound_id).into(),
             self.result.as_ref().map_or_else(|it| it.finality, |it| Some(it.finality)).into(),
             format_scope(reaudits).into(),
+            receipt.and_then(|it| it.sanctions_match).into(),
             limit_marks.into(),
             sanctions_marks.into(),
         ]
