@@ -103,8 +103,9 @@ fn voters_that_miss_votes_get_the_certificates() {
     cluster.assert_complete_history(0..3);
 }
 
+/// A node whose syncs take 40 ms votes after the certificates are due, and so is not healthy in this sense.
 fn healthy_nodes_send_few_certificates() {
-    let mut cluster = start_all(Cluster::new(4));
+    let mut cluster = start_all(Cluster::with_memory_disks(4));
     let get_counts = |cluster: &mut Cluster| {
         ["curlew_consensus_sent_certificates_total", "curlew_consensus_height"]
             .map(|name| (0..4).map(|index| cluster.get_metric(index, name)).sum::<u64>())

@@ -58,7 +58,15 @@ pub struct Cluster {
 impl Cluster {
     /// Creates the specifications of `node_count` nodes, without starting them.
     pub fn new(node_count: usize) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::from_directory(node_count, tempfile::tempdir().unwrap())
+    }
+
+    /// Like [`Self::new`], with the data in memory, so that other load on the disk cannot delay a sync.
+    pub fn with_memory_disks(node_count: usize) -> Self {
+        Self::from_directory(node_count, tempfile::tempdir_in("/dev/shm").unwrap())
+    }
+
+    fn from_directory(node_count: usize, directory: TempDir) -> Self {
         let addresses: Vec<_> = (0..node_count).map(|_| allocate_address()).collect();
         let create_specification = |index| Specification {
             index,

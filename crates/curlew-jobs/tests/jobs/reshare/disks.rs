@@ -303,7 +303,16 @@ fn restarts_under_load_are_never_a_loss() {
     for index in 0..80 {
         network.simulation.submit_payments(MemberId(0), 5, 40);
         network.simulation.run_for(index * 7 % 150);
-        restart_auditor(&mut network.simulation, DiskState::Current, index * 137 % 1500);
+        let run_ms = index * 137 % 1500;
+        restart_auditor(&mut network.simulation, DiskState::Current, run_ms);
+        // The record takes 1.1 to 1.4 s, so the delays decide whether such a start has one.
+        if run_ms > 900 {
+            let simulation = &mut network.simulation;
+            simulation.submit_payments(MemberId(0), 5, 40);
+            restart_auditor(simulation, DiskState::Current, 0);
+            let recorded_count = list_recorded(simulation).len();
+            assert!(simulation.run_until(5000, |it| list_recorded(it).len() > recorded_count));
+        }
         assert!(index != 39 || list_recorded(&network.simulation).len() > 10);
     }
     // The ledger checks the last start after a delay.
