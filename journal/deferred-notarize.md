@@ -26,7 +26,8 @@ The cost is one nullified view when the quorum needs a restarted node. No timer 
 
 `leader_that_loses_its_vote_to_notarize_proposes_no_second_block` kills a leader after a peer has its vote and before its journal's files change, which for that vote equals a power loss.
 Without the appended vote, and with the guard ignoring votes to notarize, it failed 3 of 3 runs: twice with conflicting votes, once with a node that never became ready.
-No test restarts a voter under an equivocating leader. The simulator models Simplex, so it does not run this code, and it still charges the sync.
+`voter_never_equivocates_under_random_power_losses` runs the real journal under a model of the voter, with 200 seeded power losses and leaders that always equivocate. It finds conflicting votes
+without the appended vote, and if later views are deferred too. It also found [a panic](bugs/0.4.0/panic-at-the-added-nullify.md). The simulator models Simplex, so it does not run this code, and it still charges the sync.
 
 ## Measurements
 

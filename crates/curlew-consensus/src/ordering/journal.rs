@@ -92,8 +92,7 @@ impl JournalStorage {
         let round = find_deferred_round(&artifacts).filter(has_no_vote);
         if let Some(vote) = round.and_then(|it| Nullify::sign::<sha256::Digest>(scheme, it)) {
             let (view, artifact) = (vote.view().get(), Artifact::Nullify(vote));
-            let context = self.create_context("recovery", self.clone());
-            let journal = variable::Journal::init(context, configure_journal(partition)).await?;
+            let (journal, _) = self.replay_journal(self.clone(), partition).await?;
             journal.append(view, &artifact).await?.0.sync(view).await?;
             artifacts.push(artifact);
         }
@@ -114,6 +113,17 @@ impl JournalStorage {
         storage: MemoryStorage,
         partition: &str,
     ) -> Result<Vec<Artifact>, journal::Error> {
+        Ok(self.replay_journal(storage, partition).await?.1)
+    }
+
+    /// Opens the journal in `storage`, and returns it with its artifacts. Only a replayed journal can append to
+    /// a view that has an artifact.
+    async fn replay_journal<S: Storage + Clone>(
+        &self,
+        storage: S,
+        partition: &str,
+    ) -> Result<(variable::Journal<MonotonicContext<S>, Artifact>, Vec<Artifact>), journal::Error>
+    {
         let context = self.create_context("reader", storage);
         let journal = variable::Journal::init(context, configure_journal(partition)).await?;
         let mut replay =
@@ -123,8 +133,7 @@ impl JournalStorage {
             let (_, _, _, artifact) = item?;
             artifacts.push(artifact);
         }
-        replay.finish()?;
-        Ok(artifacts)
+        Ok((replay.finish()?, artifacts))
     }
 
     /// Makes every blob durable. Blocking.
