@@ -88,6 +88,7 @@ impl Auditor {
             );
             self.schedule.unstored.insert_delayed(deal.batch, delay_ms);
             tracked.shares = Some(shares);
+            tracked.encrypted_answers.own_key = deal.answer_key;
             if tracked.acceptance.is_some() {
                 self.schedule.unanswered.insert(deal.batch);
             }

@@ -28,6 +28,10 @@ use crate::verifications::{SPARE_SEAT_COUNT, Verifications};
 pub(crate) struct OpenBatch {
     pub(crate) member: MemberId,
     pub(crate) session: u64,
+    /// The sequence number of its first submission, which names its answer key. No rule may read it: a
+    /// snapshot omits it, as a witness's deposits do not survive a restart either.
+    #[serde(skip)]
+    pub(crate) first_sequence: Option<u64>,
     /// Whether another of the member's gateway processes has found that of `session` failed.
     pub(crate) is_orphaned: bool,
     pub(crate) ordered_at: Instant,
@@ -83,6 +87,7 @@ impl OpenBatch {
         Self {
             member,
             session,
+            first_sequence: None,
             is_orphaned: false,
             ordered_at: now,
             acceptance_delay_ms: None,

@@ -92,7 +92,8 @@ impl Ledger {
             let terms = records.iter().map(|record| record.terms);
             let reasons = maintenance.admit_batch(members.len(), member, first_position, terms);
             let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
-            let batch = OpenBatch::new(member, session, records.len(), barred, version, *now);
+            let mut batch = OpenBatch::new(member, session, records.len(), barred, version, *now);
+            batch.first_sequence = parts.first().map(|part| part.sequence);
             batches.insert(first_position, batch);
             unclosed.insert(first_position);
             let ordered = Batch {

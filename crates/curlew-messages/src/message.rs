@@ -17,7 +17,7 @@ use crate::advice_counter::{
 };
 use crate::announcement::Announcement;
 pub use crate::answer::Answer;
-use crate::answer_key::{KeyDeposit, KeyRelease};
+use crate::answer_key::{AnswerKey, KeyDeposit, KeyShare};
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::VoteRequest;
 use crate::certificate::advice::BlockLeaves;
@@ -118,17 +118,14 @@ pub enum Message<'a> {
     /// [keys](crate::answer_key).
     #[tag(16)]
     EncryptedAnswers(#[serde(with = "crate::answer")] Vec<Answer>),
-    /// From a holder to a witness: shares of those keys.
+    /// From a gateway to a witness, before a submission: a share of the key from which those keys are derived.
     #[tag(17)]
-    KeyDeposits(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
-        Vec<KeyDeposit>,
-    ),
-    /// From a witness to the holders, before its receipts: the shares for wholly receipted batches.
+    KeyDeposit(KeyDeposit),
+    /// From a witness to the holders, before its receipts: its share for each wholly receipted batch.
     #[tag(18)]
     KeyReleases(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
-        Vec<KeyRelease>,
+        Vec<(u64, KeyShare)>,
     ),
     /// From a holder that lacks answers to another holder: asks for its answers, by batch.
     #[tag(19)]
@@ -546,6 +543,8 @@ pub struct Deal<'a> {
     pub height: u64,
     /// The first position of the batch.
     pub batch: u64,
+    /// The key with which the auditor encrypts its answers. A substitute has none.
+    pub answer_key: Option<AnswerKey>,
     /// The bundles in which the auditor has a share, in ascending order.
     #[serde(borrow)]
     pub bundles: Vec<DealtBundle<'a>>,

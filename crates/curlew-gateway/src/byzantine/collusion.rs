@@ -41,7 +41,7 @@ pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
         if seats.is_empty() {
             continue;
         } else if !is_accomplice(holder) {
-            dealt.frames.push((holder, dealt.dealer.encode_holder_deal(&seats)));
+            dealt.frames.push((holder, dealt.dealer.encode_holder_deal(holder, &seats)));
             continue;
         }
         let mut forgery = Forgery {

@@ -32,7 +32,7 @@ impl Submissions {
         let submitted_ms = self.payments.pipeline.get_submission_time(batch).unwrap_or_default();
         let ordered =
             self.payments.pipeline.take_ordered(now.time_ms, batch).zip(ledger.follower.policy());
-        let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
+        let ((records, payments, key), policy) = ordered.ok_or(GatewayError::Superseded)?;
         // A copy of this process, resumed from a memory snapshot, has the same session and sequence
         // numbers. Dealing its batch would report other payments as accepted.
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
@@ -70,6 +70,7 @@ impl Submissions {
             draw: LaneDraws::from_header(network, header, beacon)
                 .get_draw(batch.first_position)
                 .clone(),
+            key,
             policy: policy.compiled.clone(),
             records,
             commitment_tree,

@@ -6,17 +6,18 @@ use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Digest, Seat};
 use curlew_messages::Committee;
+use curlew_messages::answer_key::BatchKey;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::substitution::SeatMap;
 use curlew_proof::{BUNDLE_SIZE, Dealing};
 use curlew_rules::PublicTerms;
 
-use super::deal_frame::encode_deal;
+use super::deal_frame::{Recipient, encode_deal};
 
 /// It exists only in the memory of the process that committed the transactions.
 pub(crate) struct Dealer {
     height: u64,
     batch: u64,
+    key: BatchKey,
     terms: Vec<PublicTerms>,
     /// One for each bundle.
     dealings: Vec<Dealing>,
@@ -28,6 +29,7 @@ impl Dealer {
     pub(crate) fn new(
         height: u64,
         batch: u64,
+        key: BatchKey,
         terms: Vec<PublicTerms>,
         commitment_tree: MerkleTree,
         dealings: Vec<Dealing>,
@@ -35,6 +37,7 @@ impl Dealer {
         Self {
             height,
             batch,
+            key,
             terms,
             commitment_tree,
             proof_tree: MerkleTree::new(
@@ -48,17 +51,17 @@ impl Dealer {
         self.proof_tree.root()
     }
 
-    /// Returns the frame for the holder of `seats`, which ascend by transaction index.
-    pub(crate) fn encode_holder_deal(&self, seats: &[(usize, Seat)]) -> Bytes {
-        self.encode_frame(seats, None)
+    /// Returns the frame for the `holder` of `seats`, which ascend by transaction index.
+    pub(crate) fn encode_holder_deal(&self, holder: AuditorId, seats: &[(usize, Seat)]) -> Bytes {
+        self.encode_frame(seats, Recipient::Holder(self.key.derive_answer_key(self.batch, holder)))
     }
 
     /// Returns the frame for a substitute of `seats`, which ascend by transaction index.
     pub(crate) fn encode_substitute_deal(&self, seats: &[(usize, Seat)]) -> Bytes {
-        self.encode_frame(seats, Some(seats.iter().copied().collect()))
+        self.encode_frame(seats, Recipient::Substitute(seats.iter().copied().collect()))
     }
 
-    fn encode_frame(&self, seats: &[(usize, Seat)], substituted: Option<SeatMap>) -> Bytes {
+    fn encode_frame(&self, seats: &[(usize, Seat)], recipient: Recipient) -> Bytes {
         let bundles = seats.chunk_by(|left, right| left.0 / BUNDLE_SIZE == right.0 / BUNDLE_SIZE);
         let index_in_bundle = |&(index, seat): &(usize, Seat)| (index % BUNDLE_SIZE, seat);
         let (headers, bundles): (Vec<_>, Vec<_>) = bundles
@@ -76,7 +79,7 @@ impl Dealer {
         };
         let siblings = [&self.commitment_tree, &self.proof_tree]
             .map(|tree| tree.prove(seats.iter().map(|&(index, _)| index)));
-        encode_deal(self.height, self.batch, substituted, &headers, write_bundle, &siblings)
+        encode_deal(self.height, self.batch, recipient, &headers, write_bundle, &siblings)
     }
 }
 

@@ -8,10 +8,13 @@ use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_indexer::SessionId;
+use curlew_messages::answer_key::{BatchKey, KeyDeposit};
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{Message, Outbox};
 use curlew_messages::void::VoidTerms;
-use curlew_messages::{Assignment, Draw, Network, codec};
+use curlew_messages::witness::list_witnesses;
+use curlew_messages::{Assignment, Draw, Network, NodeId, codec};
 use curlew_proof::{
     BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, HolderIds,
     prove_bundle,
@@ -78,8 +81,11 @@ pub struct CommitJob {
 }
 
 pub(crate) struct Committed {
+    pub(crate) session: u64,
     pub(crate) sequence: u64,
     pub(crate) entry: Vec<u8>,
+    /// The seed of the [`BatchKey`] of a batch that starts with this submission.
+    pub(crate) key_seed: Secret,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) payments: Vec<CommittedPayment>,
     /// Payments that get a placeholder, such as those in a currency that the policy has dropped.
@@ -87,6 +93,22 @@ pub(crate) struct Committed {
     /// Payments from or to an ineligible member. That refusal is permanent, and a placeholder would show
     /// everyone the counterparty.
     pub(crate) ineligible_tags: Vec<Tag>,
+}
+
+impl Committed {
+    /// Sends each witness its share of the key. A lost share costs the batch at most one hop, so none is repeated.
+    pub(crate) fn deposit_key(&self, network: &Network, outbox: &mut Outbox) {
+        // Placeholders and tombstones have no answers.
+        if self.payments.is_empty() {
+            return;
+        }
+        let witnesses = list_witnesses(network);
+        let shares = BatchKey::derive_shares(&self.key_seed, witnesses.len());
+        for (witness, share) in witnesses.into_iter().zip(shares) {
+            let deposit = KeyDeposit { session: self.session, sequence: self.sequence, share };
+            outbox.send(NodeId::Ledger(witness), &Message::KeyDeposit(deposit));
+        }
+    }
 }
 
 impl CommitJob {
@@ -144,10 +166,22 @@ impl CommitJob {
             payments.push(committed);
         }
         let records = self.submission.records.clone();
+        // The ledger orders a sequence number of a session at most once, so no two batches share a key.
+        let key_seed =
+            keystore.derive_secret("gateway/batch-key", &codec::encode(&(session, sequence)));
         let entry = codec::encode(
             &EntryBody::from_submission(self.submission, self.void_terms).sign(network, keystore),
         );
-        Committed { sequence, entry, records, payments, invalid_tags, ineligible_tags }
+        Committed {
+            session: session.number,
+            sequence,
+            entry,
+            key_seed,
+            records,
+            payments,
+            invalid_tags,
+            ineligible_tags,
+        }
     }
 }
 
@@ -159,6 +193,7 @@ pub struct DealJob {
     /// the proof's challenges before it commits.
     pub(crate) beacon: Digest,
     pub(crate) draw: Draw,
+    pub(crate) key: BatchKey,
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) commitment_tree: MerkleTree,
@@ -209,11 +244,18 @@ impl DealJob {
         let assignment = self.draw.assign_batch(self.batch, self.records.len());
         let terms = self.records.iter().map(|record| record.terms).collect();
         let commitment_tree = self.commitment_tree.clone();
-        let dealer =
-            Box::new(Dealer::new(self.height, self.batch, terms, commitment_tree, dealings));
+        let dealer = Box::new(Dealer::new(
+            self.height,
+            self.batch,
+            self.key,
+            terms,
+            commitment_tree,
+            dealings,
+        ));
         let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
-        let encode_frame =
-            |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));
+        let encode_frame = |(holder, seats): (AuditorId, Vec<_>)| {
+            (holder, dealer.encode_holder_deal(holder, &seats))
+        };
         // One holder's deal takes about 1/40 of the time of the batch's proofs.
         let min_holder_count = (40 * MIN_PAYMENTS_PER_THREAD).div_ceil(self.records.len());
         let frames = map_in_parallel(holders, min_holder_count, encode_frame);

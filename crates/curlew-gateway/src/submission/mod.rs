@@ -194,6 +194,7 @@ impl Submissions {
             Output::Committed(output) => {
                 let now = ledger.follower.get_now(now_ms);
                 if let Some(output) = self.payments.pipeline.handle_committed(now, output) {
+                    output.deposit_key(&ledger.network, outbox);
                     ledger.follower.broadcast_entry(now_ms, &output.entry, outbox);
                 }
             }

@@ -166,7 +166,7 @@ impl OwnBatch {
         if let Some(dealer) = &self.dealer
             && let Some(seats) = group_seats_by_holder(&self.assignment.committees).get(&auditor)
         {
-            outbox.send_frame(NodeId::Auditor(auditor), dealer.encode_holder_deal(seats));
+            outbox.send_frame(NodeId::Auditor(auditor), dealer.encode_holder_deal(auditor, seats));
         }
     }
 

@@ -11,6 +11,7 @@ use curlew_follower::LoadedPolicy;
 use curlew_follower::pacing::{Now, Timeout};
 use curlew_follower::stages::{Stage, StageTimes};
 use curlew_indexer::SessionId;
+use curlew_messages::answer_key::BatchKey;
 use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use curlew_messages::maintenance::day::Calendar;
@@ -417,13 +418,13 @@ impl Pipeline {
             .min()
     }
 
-    /// Removes the submissions that make up `batch` and returns their transactions.
+    /// Removes the submissions that make up `batch` and returns their transactions and its key.
     pub(crate) fn take_ordered(
         &mut self,
         now_ms: u64,
         batch: &Batch,
-    ) -> Option<(Vec<TransactionRecord>, Vec<CommittedPayment>)> {
-        let (mut records, mut payments) = (Vec::new(), Vec::new());
+    ) -> Option<(Vec<TransactionRecord>, Vec<CommittedPayment>, BatchKey)> {
+        let (mut records, mut payments, mut key) = (Vec::new(), Vec::new(), None);
         for part in &batch.parts {
             let submission = self.submissions.remove(&part.sequence)?;
             let (output, _) = submission.committed?;
@@ -432,10 +433,11 @@ impl Pipeline {
                 output.records.len(),
                 now_ms - submission.start_ms,
             );
+            key.get_or_insert_with(|| BatchKey::derive(&output.key_seed));
             records.extend(output.records);
             payments.extend(output.payments);
         }
-        Some((records, payments))
+        Some((records, payments, key?))
     }
 }
 

@@ -23,7 +23,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
-use curlew_messages::answer_key::KeyDeposit;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::lateness::SlowNodes;
@@ -74,6 +73,8 @@ pub struct Server<H> {
     quotas: BTreeMap<NodeId, EntryQuota>,
     /// By collector. They are separate, so that no gateway can make an auditor lose its entries.
     counter_quotas: BTreeMap<NodeId, EntryQuota>,
+    /// Apart from `quotas`, so that a deposit never displaces a submission.
+    deposit_quotas: BTreeMap<NodeId, EntryQuota>,
     maintenance_blocks: MaintenanceBlocks,
     proof_queue: Arc<ProofQueue>,
     audiences: Audiences,
@@ -108,6 +109,7 @@ impl<H: Host> Server<H> {
             peers,
             quotas,
             counter_quotas: BTreeMap::new(),
+            deposit_quotas: BTreeMap::new(),
             maintenance_blocks,
             proof_queue: Arc::default(),
             announcements,
@@ -134,8 +136,11 @@ impl<H: Host> Server<H> {
         let Some(message) = codec::decode_frame(frame) else { return };
         match message {
             Message::Entry(entry) => self.submit_entry(now_ms, peer, entry),
-            Message::KeyDeposits(deposits) => {
-                self.submit_deposits(now_ms, peer, deposits, frame.len())
+            Message::KeyDeposit(deposit) if peer.as_replica().is_some() => {
+                let member = peer.to_identity();
+                if self.deposit_quotas.entry(member).or_default().charge_entry(member, now_ms, 0) {
+                    self.host.send_to_witness(WitnessInput::Deposit(peer, deposit));
+                }
             }
             Message::SwapAdviceCounter(swap) => {
                 if self.charge_quota(now_ms, peer, frame.len()) {
@@ -249,21 +254,6 @@ impl<H: Host> Server<H> {
         // A witness that counted a dropped entry would not report its seat as late.
         if is_admitted && entry.body.is_witnessed() {
             self.host.send_to_witness(WitnessInput::Entry(entry.into(), bytes));
-        }
-    }
-
-    /// Deposits share the witness's queue with entries, and so their quota.
-    fn submit_deposits(
-        &mut self,
-        now_ms: u64,
-        peer: NodeId,
-        deposits: Vec<KeyDeposit>,
-        byte_count: usize,
-    ) {
-        if let NodeId::Auditor(holder) = peer
-            && self.charge_quota(now_ms, peer, byte_count)
-        {
-            self.host.send_to_witness(WitnessInput::Deposits(holder, deposits));
         }
     }
 

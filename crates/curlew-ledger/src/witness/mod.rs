@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
-use curlew_messages::answer_key::{KeyDeposit, KeyRelease};
+use curlew_messages::answer_key::{KeyDeposit, KeyShare};
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::DecodeError;
 use curlew_messages::entry::{Entry, EntryBody};
@@ -61,16 +61,14 @@ struct WitnessedBatch {
     has_late_seat: bool,
     times: ReportTimes,
     submission_due_ms: u64,
-    /// The shares of answer keys that are not released yet.
-    deposits: BTreeMap<AuditorId, KeyDeposit>,
 }
 
 /// What an auditor or a gateway sends a witness.
 pub enum WitnessInput {
     /// A report, with its encoding.
     Entry(Box<Entry>, Bytes),
-    /// Shares of the auditor's answer keys.
-    Deposits(AuditorId, Vec<KeyDeposit>),
+    /// A gateway process's share of the key of a submission.
+    Deposit(NodeId, KeyDeposit),
     /// The votes that a gateway process has counted for a batch.
     Votes(NodeId, u64, Vec<SignedVote>),
     /// The batches whose stored votes a gateway process asks for.
@@ -92,7 +90,7 @@ impl WitnessedBatch {
 struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     /// By the auditors of a lane.
-    releases: BTreeMap<Vec<AuditorId>, Vec<KeyRelease>>,
+    releases: BTreeMap<Vec<AuditorId>, Vec<(u64, KeyShare)>>,
     sealed_batches: Vec<u64>,
     vote_sealed_batches: Vec<u64>,
     /// The vote receipts, by gateway process and batch.
@@ -117,7 +115,7 @@ pub struct Witness {
     late_times: BTreeMap<u64, (u64, GroupKey)>,
     reports: ReportBuffer,
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
-    early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
+    deposits: escrow::Deposits,
     obligations: Obligations,
     vote_receipts: vote_receipts::VoteReceipts,
     unwritten: UnsyncedOutput,
@@ -151,7 +149,7 @@ impl Witness {
             late_times: BTreeMap::new(),
             reports: ReportBuffer::default(),
             early_entries: BTreeMap::new(),
-            early_deposits: BTreeMap::new(),
+            deposits: BTreeMap::new(),
             obligations: Obligations::load(records)?,
             vote_receipts: Default::default(),
             unwritten: UnsyncedOutput::default(),
@@ -174,7 +172,6 @@ impl Witness {
                 has_late_seat: false,
                 times: ReportTimes::default(),
                 submission_due_ms: 0,
-                deposits: BTreeMap::new(),
             });
             witnessed.verifications.lost_holders.clone_from(&undecided.lost_holders);
             witnessed.verifications.irrevocable = undecided.accepted;
@@ -184,9 +181,6 @@ impl Witness {
         self.reports.set_batches(&view.unsettled);
         self.view = view;
         self.advance_vote_receipts(now_ms);
-        for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
-            self.handle_deposits(holder, deposits);
-        }
         let mut entries = Vec::new();
         for (entry, bytes) in std::mem::take(&mut self.early_entries).into_values().flatten() {
             self.reports.add_entry((entry, bytes, now_ms), &mut entries);
@@ -210,7 +204,7 @@ impl Witness {
                 WitnessInput::VoteQuery(gateway, batches) => {
                     self.send_stored_votes(gateway, batches)
                 }
-                WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
+                WitnessInput::Deposit(gateway, deposit) => self.handle_deposit(gateway, deposit),
             }
         }
         self.handle_entries(now_ms, entries);

@@ -33,6 +33,8 @@ pub(super) struct UnsettledBatch {
 
 pub(super) struct UndecidedBatch {
     pub(super) gateway: NodeId,
+    /// The session and the sequence number of its first submission, unless it is from a snapshot.
+    pub(super) first_submission: Option<(u64, u64)>,
     pub(super) assignment: Arc<IndexedAssignment>,
     pub(super) admitted: IndexSet,
     pub(super) accepted: IndexSet,
@@ -78,6 +80,7 @@ impl Ledger {
         let batches = undecided.map(|(first_position, batch)| {
             let undecided = UndecidedBatch {
                 gateway: batch.get_gateway(),
+                first_submission: batch.first_sequence.map(|sequence| (batch.session, sequence)),
                 assignment: batch.verifications.assignment.clone(),
                 admitted: batch.verifications.admitted,
                 accepted: batch.verifications.get_accepted(),

@@ -1,10 +1,12 @@
 //! Holders read each other's encrypted answers only once a quorum has receipted the whole batch.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use curlew_api::Wait;
-use curlew_crypto::Digest;
 use curlew_messages::answer_key::{KeyDeposit, KeyShare};
+use curlew_messages::block::Event;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
@@ -130,24 +132,124 @@ fn wait_for_receipts_does_not_count_as_evaluation() {
 }
 
 #[test]
-fn deposit_under_another_root_is_not_released() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
+fn deposit_of_another_node_or_for_another_submission_is_not_released() {
+    let mut simulation = start_simulation(Config { member_count: 2, ..Config::new(0, 7) });
+    let held = capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Deal(_) | Message::KeyDeposit(_))
+    });
     order_and_stall(&mut simulation, 1);
     simulation.run_for(200);
     let holder = NodeId::Auditor(simulation.batches()[&1].list_holders(0)[0]);
-    let deposit = KeyDeposit { batch: 1, proof_root: Digest([7; 32]), share: KeyShare([0; 16]) };
-    let frame = Message::KeyDeposits(vec![deposit]).to_frame();
-    simulation.send_frame(holder, NodeId::Ledger(FirmId(0)), frame);
-    let frames = capture_frames(&mut simulation, false, |message| {
-        matches!(message, Message::KeyDeposits(_) | Message::KeyReleases(_))
-    });
-    held.take().into_iter().for_each(|(from, to, frame)| simulation.send_frame(from, to, frame));
+    let releases =
+        capture_frames(&mut simulation, false, |it| matches!(it, Message::KeyReleases(_)));
+    for (gateway, recipient, frame) in held.take() {
+        let Ok(Message::KeyDeposit(deposit @ KeyDeposit { session, sequence, .. })) =
+            codec::decode(&frame)
+        else {
+            simulation.send_frame(gateway, recipient, frame);
+            continue;
+        };
+        for (sender, deposit) in [
+            (holder, deposit),
+            (NodeId::Gateway(MemberId(1)), deposit),
+            (gateway, KeyDeposit { sequence: sequence + 1, ..deposit }),
+            (gateway, KeyDeposit { session: session + 1, ..deposit }),
+        ] {
+            simulation.send_frame(sender, recipient, Message::KeyDeposit(deposit).to_frame());
+        }
+    }
     simulation.run_for(500);
-    let frames = frames.take();
-    assert_eq!(count_evaluations(&simulation), 7);
-    assert!(frames.iter().all(|(sender, ..)| matches!(sender, NodeId::Auditor(_))));
+    assert_eq!((count_evaluations(&simulation), releases.borrow().len()), (7, 0));
     assert_clean(simulation);
+}
+
+#[test]
+fn retry_after_a_refusal_has_other_keys_and_releases_none_of_the_refused_attempt() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (keys, releases) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
+    let (dealt_keys, released_batches) = (keys.clone(), releases.clone());
+    simulation.set_frame_filter(move |_, recipient, frame| match codec::decode(frame) {
+        Ok(Message::Deal(deal)) => {
+            dealt_keys
+                .borrow_mut()
+                .push(((deal.batch, recipient), codec::encode(&deal.answer_key)));
+            deal.batch > 1 || recipient >= NodeId::Auditor(AuditorId(2))
+        }
+        Ok(Message::KeyDeposit(KeyDeposit { sequence, share, .. })) => {
+            dealt_keys.borrow_mut().push(((sequence, recipient), share.0.to_vec()));
+            true
+        }
+        Ok(Message::KeyReleases(releases)) => {
+            released_batches.borrow_mut().extend(releases.iter().map(|&(batch, _)| batch));
+            true
+        }
+        _ => true,
+    });
+    complete_payment(&mut simulation, MEMBER);
+    // Each of 2 attempts has 7 holders' keys and 7 witnesses' shares.
+    let keys = BTreeMap::from_iter(keys.take());
+    assert_eq!((keys.len(), BTreeSet::from_iter(keys.values()).len()), (28, 28));
+    assert_eq!(BTreeSet::from_iter(releases.take()), [2].into());
+    assert_clean(simulation);
+}
+
+#[test]
+fn each_submission_of_a_burst_is_in_one_batch_whose_key_suffices() {
+    for genesis_version in [2, Config::new(0, 7).genesis_version] {
+        let config = Config { genesis_version, max_link_delay_ms: 1, ..Config::new(0, 7) };
+        let mut simulation = start_simulation(config);
+        simulation.open_window(GATEWAY);
+        let plain = capture_frames(&mut simulation, true, |it| matches!(it, Message::Answers(_)));
+        let stall = simulation.begin_fault(Fault::LedgerStall);
+        let mut payments = Vec::new();
+        for _ in 0..7 {
+            payments.extend(simulation.submit_payments(MEMBER, 100, 0));
+            simulation.run_for(50);
+        }
+        simulation.end_fault(stall);
+        for payment in payments {
+            wait_for_state(&mut simulation, payment, Wait::Verdict);
+        }
+        let events = simulation.blocks().iter().flat_map(|block| &block.certified.result.events);
+        let batches = Vec::from_iter(events.filter_map(|event| match event {
+            Event::Ordered(batch) => Some(batch),
+            _ => None,
+        }));
+        assert!(batches.len() > 1 && batches.iter().any(|batch| batch.parts.len() > 1));
+        let sequences =
+            Vec::from_iter(batches.iter().flat_map(|it| &it.parts).map(|it| it.sequence));
+        assert_eq!(BTreeSet::from_iter(&sequences).len(), sequences.len());
+        assert_eq!(plain.borrow().len(), 0, "genesis_version {genesis_version}");
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn flood_of_deposits_evicts_only_those_of_its_own_process() {
+    for (sender, has_release) in [(NodeId::Gateway(OTHER_MEMBER), true), (GATEWAY, false)] {
+        let mut simulation = start_simulation(Config { member_count: 2, ..Config::new(0, 7) });
+        let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
+        order_and_stall(&mut simulation, 1);
+        for firm in simulation.network().clone().firms() {
+            for sequence in 0..256 {
+                let deposit = KeyDeposit { session: u64::MAX, sequence, share: KeyShare([0; 16]) };
+                let frame = Message::KeyDeposit(deposit).to_frame();
+                simulation.send_frame(sender, NodeId::Ledger(firm), frame);
+            }
+        }
+        simulation.run_for(200);
+        let releases =
+            capture_frames(&mut simulation, true, |it| matches!(it, Message::KeyReleases(_)));
+        held.take()
+            .into_iter()
+            .for_each(|(from, to, frame)| simulation.send_frame(from, to, frame));
+        simulation.run_for(500);
+        assert_eq!(
+            (count_evaluations(&simulation), !releases.borrow().is_empty()),
+            (7, has_release)
+        );
+        assert_clean(simulation);
+    }
 }
 
 #[test]
@@ -161,7 +263,7 @@ fn false_key_shares_blame_no_holder_and_leave_the_verdict_to_plain_answers() {
     capture_frames(&mut simulation, false, |message| matches!(message, Message::GetAnswers(_)));
     for (witness, holder, mut frame) in held.take() {
         if let Ok(Message::KeyReleases(mut releases)) = codec::decode(&frame) {
-            releases.iter_mut().flat_map(|it| &mut it.shares).for_each(|it| it.1.0[0] ^= 1);
+            releases.iter_mut().for_each(|(_, share)| share.0[0] ^= 1);
             frame = Message::KeyReleases(releases).to_frame();
         }
         simulation.send_frame(witness, holder, frame);

@@ -180,7 +180,8 @@ fn idle_follower_waits_for_late_confirmations_until_a_payment_needs_the_block() 
 
 #[test]
 fn holder_that_expects_receipts_waits_a_bounded_time_for_confirmations() {
-    let mut simulation = start_simulation(Config::new(0, 12));
+    // The acknowledgements then reach the next block. The timeout of an earlier one would end the wait.
+    let mut simulation = start_simulation(Config { max_link_delay_ms: 1, ..Config::new(0, 12) });
     simulation.set_frame_filter(|_, recipient, frame| {
         let is_dropped = matches!(
             codec::decode(frame),

@@ -20,7 +20,9 @@ fn deals_that_a_partition_has_lost_take_a_tunnel_once_their_connections_close() 
     assert_eq!(count_accepted(&simulation), 0);
     simulation.begin_fault(Fault::OneWayPartition(auditors, vec![GATEWAY]));
     wait_for_state(&mut simulation, payment, Wait::Verdict);
-    assert_eq!((count_accepted(&simulation), simulation.batches().len()), (1, 1));
+    // The vote receipts can precede the block that records the acceptance.
+    assert!(simulation.run_until(200, |it| count_accepted(it) == 1));
+    assert_eq!(simulation.batches().len(), 1);
     assert_clean(simulation);
 }
 
