@@ -10,6 +10,9 @@ use crate::error::GatewayError;
 use crate::ledger::sessions::Session;
 use crate::submission::own_batch::EventReference;
 
+/// How long after its last batch the ledger counts as idle. Most advices are verified before then.
+const IDLE_DELAY_MS: u64 = 30_000;
+
 impl Gateway {
     /// Applies the blocks that have arrived.
     pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
@@ -26,6 +29,11 @@ impl Gateway {
             Now { height: block.result.header.height, ..self.ledger.follower.get_now(now_ms) };
         let was_opening = self.ledger.session == Session::Opening;
         self.ledger.activity.record_block(self.ledger.is_current(now_ms));
+        if self.ledger.idle_start_ms.is_none()
+            || block.result.events.iter().any(|event| matches!(event, Event::Ordered(_)))
+        {
+            self.ledger.idle_start_ms = Some(now_ms + IDLE_DELAY_MS);
+        }
         let mut fed_records = records.iter();
         for (event_index, event) in block.result.events.iter().enumerate() {
             let reference = || EventReference(block.clone(), event_index);

@@ -79,7 +79,9 @@ pub use self::tags::{TaggedPayment, derive_id_tag};
 use self::verdict_durability::{DurabilityContext, VerdictDurability};
 
 /// How often retransmissions and the follower's timers are checked.
-pub const TICK_INTERVAL_MS: u64 = 100;
+const TICK_INTERVAL_MS: u64 = 100;
+/// The interval of periodic work while the ledger is [idle](Gateway::is_ledger_idle). It is a multiple of the other.
+pub const IDLE_TICK_INTERVAL_MS: u64 = 500;
 
 /// What the gateway waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -312,12 +314,23 @@ impl Gateway {
         self.durability_context().serve_receipted_verdicts(now_ms)?;
         self.replica_context().publish_due_updates(now_ms)?;
         self.replica_context().advance_replicas(now_ms)?;
+        self.timers
+            .set(Timer::Tick, (now_ms + 1).next_multiple_of(self.get_tick_interval_ms(now_ms)));
         self.set_timers();
         Ok(())
     }
 
+    /// Ledger nodes can see the times of ticks, so no request but a payment may change the result.
+    fn get_tick_interval_ms(&self, now_ms: u64) -> u64 {
+        let is_idle = self.is_ledger_idle(now_ms)
+            && self.ledger.is_current(now_ms)
+            && !self.ledger.is_replicated()
+            && self.submissions.pending_count() == 0
+            && self.submissions.own_batches.is_empty();
+        if is_idle { IDLE_TICK_INTERVAL_MS } else { TICK_INTERVAL_MS }
+    }
+
     fn handle_tick(&mut self, now @ Now { time_ms: now_ms, .. }: Now) -> Result<(), GatewayError> {
-        self.timers.set(Timer::Tick, (now_ms + 1).next_multiple_of(TICK_INTERVAL_MS));
         self.durability_context().advance_unrecorded_verdicts(now)?;
         if !self.ledger.follower.is_synchronized(now_ms) {
             self.ledger.activity.suspend_measurement();

@@ -78,6 +78,11 @@ impl Gateway {
         self.ledger.is_current(now_ms)
     }
 
+    /// Whether the gateway has seen no member's new transaction for 30 s. It depends only on public blocks.
+    pub fn is_ledger_idle(&self, now_ms: u64) -> bool {
+        self.ledger.idle_start_ms.is_some_and(|start_ms| now_ms >= start_ms)
+    }
+
     /// The shards that the ledger has given this process.
     pub fn get_owned_shards(&self) -> ShardSet {
         self.ledger.get_owned_shards()

@@ -42,6 +42,8 @@ pub(crate) struct LedgerView {
     pub(crate) index_writer: IndexWriter,
     pub(crate) calendar: Calendar,
     pub(crate) activity: Activity,
+    /// When the ledger counts as idle unless it orders a batch. `None` before this process's first block.
+    pub(crate) idle_start_ms: Option<u64>,
     /// The auditors that are left out of new draws, in ascending order.
     pub(crate) suspended: Vec<AuditorId>,
     pub(crate) connected_auditors: BTreeSet<AuditorId>,
@@ -76,6 +78,7 @@ impl LedgerView {
             index_writer,
             calendar,
             activity: Activity::default(),
+            idle_start_ms: None,
             suspended: Vec::new(),
             connected_auditors: BTreeSet::new(),
         })

@@ -2,14 +2,14 @@
 //! to the ledger nodes, or else to the auditors.
 //!
 //! A revert of the whole disk looks like a crash, so only state outside the member can reveal it. The
-//! count is encrypted and sent at a fixed interval, whether or not an advice was accepted.
+//! count is encrypted and sent at times that depend only on the public ledger, whether or not an advice was accepted.
 
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_gateway::{AdviceCommand, AdviceResult, Presentation};
+use curlew_gateway::{AdviceCommand, AdviceResult, IDLE_TICK_INTERVAL_MS, Presentation};
 use curlew_ledger_client::{CounterGroup, LedgerClient};
 use curlew_messages::FirmId;
 use curlew_rules::MemberId;
@@ -109,8 +109,14 @@ async fn send_counters(
     let ticks = stream::unfold(0, move |due_ms| async move {
         clock.sleep_until(due_ms).await;
         // The query starts before the counter exists, so a receipt for that has a height of the query.
-        let query_id = driver.call(|it| Ok(it.start_passive_query())).boxed().await.flatten();
-        Some((query_id, clock.get_next_tick_ms(clock.now_ms(), COUNTER_INTERVAL_MS)))
+        let start_round = |driver: &mut Driver| {
+            let is_idle = driver.gateway.is_ledger_idle(driver.clock.now_ms());
+            let interval_ms = if is_idle { IDLE_TICK_INTERVAL_MS } else { COUNTER_INTERVAL_MS };
+            Ok((driver.start_passive_query(interval_ms), interval_ms))
+        };
+        let (query_id, interval_ms) =
+            driver.call(start_round).boxed().await.unwrap_or((None, COUNTER_INTERVAL_MS));
+        Some((query_id, clock.get_next_tick_ms(clock.now_ms(), interval_ms)))
     });
     let swaps = ticks.boxed().map(|query_id| {
         let count = log.get_write_count();

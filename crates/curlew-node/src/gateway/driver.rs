@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_follower::recency::Recency;
 use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput, TICK_INTERVAL_MS};
+use curlew_gateway::{AdviceCommand, Gateway, GatewayError, IDLE_TICK_INTERVAL_MS, Job, JobOutput};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_relay::Router;
@@ -130,7 +130,7 @@ impl Driver {
         let driver = Self {
             roster,
             gateway,
-            clock: Clock::start_aligned(TICK_INTERVAL_MS),
+            clock: Clock::start_aligned(IDLE_TICK_INTERVAL_MS),
             clients: Clients::default(),
             ledger: Arc::new(ledger),
             hooks,
@@ -211,9 +211,10 @@ impl Driver {
     }
 
     /// Starts a periodic query whose replies come with those to an advice counter, unless one is running.
-    pub(super) fn start_passive_query(&mut self) -> Option<u64> {
+    /// The next counter follows after `counter_interval_ms`.
+    pub(super) fn start_passive_query(&mut self, counter_interval_ms: u64) -> Option<u64> {
         let query_id = self.gateway.read_barrier_mut().start_passive_query()?;
-        self.query_due_ms = self.clock.now_ms() + QUERY_INTERVAL_MS;
+        self.query_due_ms = self.clock.now_ms() + QUERY_INTERVAL_MS.max(2 * counter_interval_ms);
         Some(query_id)
     }
 

@@ -23,6 +23,7 @@ mod gateway_recovery;
 mod gateway_tunnels;
 mod hostile_peers;
 mod idempotency;
+mod idle_gateways;
 mod lanes;
 mod late_deals;
 mod late_members;
