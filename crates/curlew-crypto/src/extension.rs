@@ -81,16 +81,6 @@ impl Extension {
         }
     }
 
-    /// Erases secret `elements`, many times faster than `Zeroize`, which writes one word at a time.
-    #[inline]
-    pub fn erase_all(elements: &mut [Self]) {
-        // With AVX-512, `memset` on the dangling pointer of an empty vector takes a microcode assist.
-        if !elements.is_empty() {
-            elements.fill(Self::ZERO);
-            zeroize::optimization_barrier(elements);
-        }
-    }
-
     /// Decodes [`Self::to_bytes`], or returns `None` if a word is not below the modulus.
     pub fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
         let value = u128::from_le_bytes(bytes);

@@ -3,8 +3,8 @@
 use arrayvec::ArrayVec;
 use curlew_crypto::sharing::extrapolate;
 use curlew_crypto::{
-    COMMITTEE_SIZE, Digest, Element, Extension, HashDomain, MODULUS, Seat, Secret, THRESHOLD,
-    expand_key, packing,
+    COMMITTEE_SIZE, Digest, Element, Extension, HashDomain, MODULUS, Seat, Secret, SecretWords,
+    THRESHOLD, expand_key, packing,
 };
 use curlew_rules::{
     BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, Payment, PaymentError, PublicTerms,
@@ -22,9 +22,6 @@ use crate::share_tree::{
 };
 use crate::witness::{PaddedKeys, write_witness};
 use crate::{CompiledPolicy, Opening};
-
-/// A vector that is erased when it is dropped.
-pub(crate) type SecretWords = Zeroizing<Box<[Element]>>;
 
 /// The payment cannot be encoded under the policy.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -199,7 +196,7 @@ pub(crate) fn encode_payment(
 ) -> Result<(PublicTerms, PaddedKeys, SecretWords), CommitError> {
     let (terms, limit) = check_payment(policy, payment)?;
     let layout = policy.get_layout(terms.size_class);
-    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
+    let mut words = SecretWords::zeroed(layout.word_count());
     let keys = policy.policy().pad_screening_keys(payment, layout.key_count);
     write_witness(policy, layout, payment, &keys, limit, &mut words);
     Ok((terms, keys, words))

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use curlew_crypto::parallel::map_chunks_in_parallel;
 use curlew_crypto::sharing::{extrapolate, get_quorum_weights};
 use curlew_crypto::{
-    COMMITTEE_SIZE, Element, Extension, Hasher, IndexedPrg, Seat, Secret, THRESHOLD, expand_key,
+    COMMITTEE_SIZE, Element, Extension, Hasher, IndexedPrg, Seat, Secret, SecretWords, THRESHOLD,
+    expand_key,
 };
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Plan;
@@ -160,14 +161,8 @@ fn deal_part(
 
 /// The values of random cubics at the points 0 to 7, each point's after the previous one's.
 pub(super) struct Sharing {
-    words: Vec<Element>,
+    words: SecretWords,
     word_count: usize,
-}
-
-impl Drop for Sharing {
-    fn drop(&mut self) {
-        Extension::erase_all(Extension::from_words_mut(&mut self.words));
-    }
 }
 
 impl Sharing {
@@ -180,7 +175,7 @@ impl Sharing {
 
     fn allocate(element_count: usize) -> Self {
         let word_count = 2 * element_count;
-        let words = vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count];
+        let words = SecretWords::zeroed((1 + COMMITTEE_SIZE) * word_count);
         Self { words, word_count }
     }
 

@@ -5,12 +5,12 @@
 //! for each bucket.
 
 use curlew_crypto::{
-    COMMITTEE_SIZE, Digest, Element, Extension, HashDomain, Seat, Secret, StripeHashes,
+    COMMITTEE_SIZE, Digest, Element, Extension, HashDomain, Seat, Secret, SecretWords, StripeHashes,
 };
 use curlew_rules::{Payment, PublicTerms};
 
 use super::opening_v1;
-use crate::commitment::{DealerRandomness, SecretWords, check_payment, share_vector};
+use crate::commitment::{DealerRandomness, check_payment, share_vector};
 use crate::hidden::{SeatRandomness, write_authenticators};
 use crate::layout::{FormatSizes, Layout};
 use crate::opening::{OpeningVersion, SeatOpening};
@@ -35,7 +35,7 @@ pub(crate) fn encode_payment(
     };
     let layout =
         Layout::from_sizes(key_count, rules.member_count(), rules.largest_bucket_size(), sizes);
-    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
+    let mut words = SecretWords::zeroed(layout.word_count());
     let keys = rules.pad_screening_keys(payment, key_count);
     write_common_words(policy, &layout, payment, &keys, limit, &mut words);
     write_one_hots(&keys, DIGIT_BITS, &mut words[layout.one_hots.clone()]);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use curlew_crypto::{Extension, Seat};
+use curlew_crypto::{Extension, Seat, SecretWords};
 use curlew_messages::Committee;
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
@@ -101,8 +101,8 @@ pub struct Row {
 
 impl Drop for Row {
     fn drop(&mut self) {
-        Extension::erase_all(&mut self.record);
-        Extension::erase_all(&mut self.flow);
+        SecretWords::erase(Extension::as_words_mut(&mut self.record));
+        SecretWords::erase(Extension::as_words_mut(&mut self.flow));
     }
 }
 
