@@ -1,7 +1,7 @@
 //! Asks the peers for their progress, to learn of a later epoch and of being behind.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,7 +30,10 @@ pub async fn run_probe(node: Arc<Node>) -> Result<(), ConsensusError> {
                 (peer, requested_at, response)
             });
         }
-        let mut timer = std::pin::pin!(tokio::time::sleep(interval));
+        // With the wall clock's phase, the probes of all peers share one wake-up.
+        let phase_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % interval.as_micros();
+        let mut timer =
+            std::pin::pin!(tokio::time::sleep(interval - Duration::from_micros(phase_us as u64)));
         loop {
             tokio::select! {
                 () = &mut timer => break,

@@ -112,7 +112,7 @@ async fn send_counters(
         let start_round = |driver: &mut Driver| {
             let is_idle = driver.gateway.is_ledger_idle(driver.clock.now_ms());
             let interval_ms = if is_idle { IDLE_TICK_INTERVAL_MS } else { COUNTER_INTERVAL_MS };
-            Ok((driver.start_passive_query(interval_ms), interval_ms))
+            Ok((driver.start_passive_query(), interval_ms))
         };
         let (query_id, interval_ms) =
             driver.call(start_round).boxed().await.unwrap_or((None, COUNTER_INTERVAL_MS));

@@ -29,6 +29,8 @@ const MAX_EVENTS_PER_ROUND: usize = 64;
 /// A job for at most this many payments takes about a millisecond and runs on the driver's task,
 /// which saves two wake-ups.
 const MAX_INLINE_PAYMENT_COUNT: usize = 32;
+/// It exceeds the interval of counters on an idle ledger, so that their passive queries come first.
+const IDLE_QUERY_INTERVAL_MS: u64 = IDLE_TICK_INTERVAL_MS + 100;
 /// How often the state of departed clients is freed.
 const CLEANUP_INTERVAL_MS: u64 = 1000;
 
@@ -196,7 +198,7 @@ impl Driver {
             }
             let now_ms = self.clock.now_ms();
             if now_ms >= self.query_due_ms {
-                self.query_due_ms = self.clock.get_next_tick_ms(now_ms, QUERY_INTERVAL_MS);
+                self.schedule_query(now_ms);
                 self.gateway.read_barrier_mut().request_query();
             }
             self.gateway.handle_timeout(now_ms)?;
@@ -211,11 +213,16 @@ impl Driver {
     }
 
     /// Starts a periodic query whose replies come with those to an advice counter, unless one is running.
-    /// The next counter follows after `counter_interval_ms`.
-    pub(super) fn start_passive_query(&mut self, counter_interval_ms: u64) -> Option<u64> {
+    pub(super) fn start_passive_query(&mut self) -> Option<u64> {
         let query_id = self.gateway.read_barrier_mut().start_passive_query()?;
-        self.query_due_ms = self.clock.now_ms() + QUERY_INTERVAL_MS.max(2 * counter_interval_ms);
+        self.schedule_query(self.clock.now_ms());
         Some(query_id)
+    }
+
+    fn schedule_query(&mut self, now_ms: u64) {
+        let is_idle = self.gateway.is_ledger_idle(now_ms);
+        self.query_due_ms =
+            now_ms + if is_idle { IDLE_QUERY_INTERVAL_MS } else { QUERY_INTERVAL_MS };
     }
 
     fn handle_event(&mut self, event: Event<NodeId>) -> Result<(), GatewayError> {

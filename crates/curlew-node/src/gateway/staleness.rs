@@ -94,6 +94,7 @@ pub(super) async fn scan_days(backend: Backend) {
             Err(error) => debug!(%error, "cannot list the stale dates"),
         }
         let interval = started_at.elapsed() * SCAN_INTERVAL_FACTOR;
-        sleep(interval.clamp(UPDATE_INTERVAL, MAX_SCAN_INTERVAL)).await;
+        sleep(interval.min(MAX_SCAN_INTERVAL).saturating_sub(UPDATE_INTERVAL)).await;
+        wait_for_tick(UPDATE_INTERVAL).await;
     }
 }
