@@ -209,6 +209,9 @@ impl Auditor {
         (tracked.is_closed, tracked.missing, tracked.ordering) = (true, missing.to_vec(), None);
         tracked.acceptance = acceptance;
         let accepted = tracked.get_accepted();
+        let exposed =
+            tracked.shares.iter().filter(|it| !(it.outcomes.indices() - accepted).is_empty());
+        self.statistics.exposed_members.extend(exposed.map(|shares| shares.header.member));
         match &mut tracked.shares {
             Some(shares) if !accepted.is_empty() => {
                 if shares.retain(accepted) || !tracked.is_durable {

@@ -78,6 +78,8 @@ pub struct AuditorStatistics {
     pub attested_share_count: u64,
     /// Transactions whose outcome was computed from 4 answers.
     pub evaluated_count: u64,
+    /// The members with a transaction that was evaluated and then refused, which only their own cheating permits.
+    pub exposed_members: BTreeSet<MemberId>,
     /// Deals that failed verification, by member.
     pub invalid_deal_counts: BTreeMap<MemberId, u64>,
     /// Answers that contradict the accepted proof, by the holder that sent them itself.

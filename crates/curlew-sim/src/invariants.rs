@@ -35,8 +35,8 @@ pub enum Invariant {
     ConsistentVotes,
     /// No honest auditor keeps a share of a refused transaction.
     RefusedSharesErased,
-    /// Stored state holds no amount or party, 4 shares reconstruct what 3 do not, and no firm is
-    /// dealt two seats of a transaction.
+    /// Stored state holds no amount or party, 4 shares reconstruct what 3 do not, no firm is
+    /// dealt two seats of a transaction, and no holder evaluates an honest member's refused transaction.
     Privacy,
     /// After the faults end, every node catches up and finishes or frees all its work.
     Quiescence,

@@ -61,9 +61,20 @@ fn interpolate_secret(shares: &[(Seat, Element)]) -> Element {
 
 impl Simulation {
     pub(crate) fn check_privacy(&mut self) {
-        for description in self.find_plaintext().into_iter().chain(self.find_wrong_threshold()) {
+        let findings =
+            [self.find_plaintext(), self.find_wrong_threshold(), self.find_exposed_outcome()];
+        for description in findings.into_iter().flatten() {
             self.report_violation(Invariant::Privacy, description);
         }
+    }
+
+    /// Covers the auditors' latest processes.
+    fn find_exposed_outcome(&self) -> Option<String> {
+        self.network().auditors().find_map(|id| {
+            let mut members = self.get_auditor(id)?.statistics().exposed_members.iter();
+            let member = members.find(|it| !self.config.faulty_members.contains_key(it))?;
+            Some(format!("{id:?} has evaluated a refused transaction of {member:?}"))
+        })
     }
 
     fn find_plaintext(&self) -> Option<String> {

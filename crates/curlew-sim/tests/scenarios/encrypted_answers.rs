@@ -11,7 +11,7 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
-use curlew_sim::{Config, Fault, Simulation};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
 use crate::witnesses::order_and_stall;
@@ -250,6 +250,25 @@ fn flood_of_deposits_evicts_only_those_of_its_own_process() {
         );
         assert_clean(simulation);
     }
+}
+
+#[test]
+fn transaction_that_is_refused_after_three_releases_is_not_evaluated() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    let is_evidence = |frame: &_| decode_entry(frame).is_some_and(|it| it.is_evidence());
+    simulation.set_frame_filter(move |_, recipient, frame| {
+        recipient < NodeId::Ledger(FirmId(3)) || !is_evidence(frame)
+    });
+    let (_, stall) = order_and_stall(&mut simulation, 1);
+    simulation.run_for(500);
+    let witnesses = (0..3).map(|firm| NodeId::Ledger(FirmId(firm))).collect();
+    simulation.begin_fault(Fault::Crash(witnesses, DiskState::Empty));
+    simulation.clear_mempool();
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&1].is_closed));
+    assert!(simulation.batches()[&1].get_accepted().is_empty());
+    deliver_all_frames(&mut simulation);
+    assert_clean(simulation);
 }
 
 #[test]
