@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: measure.sh EXECUTABLE LOAD...   where LOAD is RATE:SECONDS:ROUND_TRIP_MS, such as 20000:30:0; rate 0 is idle.
 # Needs jq. Starts the default cluster with 400,000 listed keys, and prints one line for each load at 12 keys.
+# An idle load is measured after IDLE_DELAY_SECONDS, 35 by default.
 # CLUSTER_OPTIONS goes to `cluster up`, and BENCH_OPTIONS to `bench`. With REPORT_DIRECTORY, the full reports are kept there.
 set -euo pipefail
 curlew=$(realpath "$1"); shift
@@ -19,7 +20,8 @@ for load in "$@"; do
     IFS=: read -r rate seconds round_trip <<<"$load"
     "$curlew" cluster up --cluster "$net" --round-trip-ms "$round_trip" >/dev/null 2>&1
     if [ "$rate" = 0 ]; then
-        sleep 5; ticks=$(read_ticks); sleep "$seconds"
+        # Gateways slow their periodic work 30 s after the last payment.
+        sleep "${IDLE_DELAY_SECONDS:-35}"; ticks=$(read_ticks); sleep "$seconds"
         echo "$load idle_cores=$(jq --null-input "($(read_ticks) - $ticks) / $seconds | round / 100")"; continue
     fi
     bench=("$curlew" bench --cluster "$net" --rate "$rate" --screening-keys 12 --output json --timeout 30 ${BENCH_OPTIONS:-})

@@ -87,3 +87,29 @@ The host became faster before the last run, so the gain is about 25%, and **0.3 
 arrive together. On an idle ledger those heartbeats also trigger the liveness checks, which can now be up to one interval later.
 
 The rest is flat. A gateway's tick takes 0.6 ms, of which the counter is about a third, and an auditor's heartbeat is 12 writes. Only longer intervals would remove them, at the price of slower receipts and slower failure detection.
+
+## A slower tick on an idle ledger
+
+A trace showed 3 wake-ups of a gateway for each counter: the tick, the reply, and one of tokio's timer wheel. No symbol had over 2% of the profile, since all code is cold at each wake-up. So I built
+the option that I had rejected above. From 30 s after the ledger's last batch, the counter and the state machine's tick take 500 ms. Both depend only on what the ledger sees, and a pending
+payment restores the tick at once. The consensus probes and the scan of stale days now have common phases too.
+
+Two clusters ran side by side on a Xeon with a load average of 200, without LTO. Figures are from the threads' `schedstat`, in three consecutive windows of 8 s.
+
+| threads | cores before | after | wake-ups a second before | after |
+| --- | --- | --- | --- | --- |
+| gateways | 0.197, 0.189, 0.194 | 0.069, 0.075, 0.068 | 1,540 | 700 |
+| auditors | 0.123, 0.122, 0.119 | 0.102, 0.102, 0.099 | 880 | 780 |
+| consensus, by the common phase alone | 0.091, 0.086, 0.085 | 0.076, 0.076, 0.078 | 780 | 660 |
+| ledger nodes' servers and counters | 0.087, 0.091, 0.091 | 0.061, 0.065, 0.061 | 610 | 380 |
+| all | 0.53, 0.52, 0.52 | 0.34, 0.35, 0.34 | 4,250 | 2,960 |
+
+**Within 30 s of a payment it is 0.50 against 0.52, and 0.3 cores is not reached.** `measure.sh` now waits 35 s, so its earlier figures are those of that first state. An advice on an idle
+ledger waits 200 ms longer on average (computed), and a client that verifies them one after the other gets 2 a second. One deadline came, and no timer.
+
+| rejected | result |
+| --- | --- |
+| an active query every 500 ms of the wall clock, as before | Built. After the direct round of every 10 s, it preceded each later counter, so the barrier never became passive again. On an idle ledger it now follows after 600 ms. |
+| a tick that sleeps until the next real deadline | The counter would still wake the process, and a request would run the overdue tick. Its messages could then show a ledger node that an advice had arrived. |
+| auditors' heartbeats every 500 ms, with the same timeout | About 0.07 cores (computed), for half of the slack before a suspension. They are 2,880 of the remaining messages a second. |
+| a `timerfd` in place of tokio's wheel | About 400 wake-ups, or 0.01 cores (computed) |
