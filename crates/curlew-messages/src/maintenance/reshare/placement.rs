@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
 
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher};
+use curlew_crypto::{COMMITTEE_SIZE, Digest};
 
 use crate::ids::MAX_FIRM_COUNT;
 use crate::roster::Status;
@@ -18,8 +18,12 @@ use crate::{AuditorId, Committee, Draw, Network};
 struct Key([u64; 2]);
 
 impl Key {
-    fn derive(hasher: &Hasher, domain: u8, index: u64) -> Self {
-        let digest = hasher.clone().chain([domain]).chain(index.to_le_bytes()).finish();
+    #[inline]
+    fn derive(network_id: &Digest, domain: u8, index: u64) -> Self {
+        let mut message = [domain; 32 + 1 + 8];
+        message[..32].copy_from_slice(&network_id.0);
+        message[33..].copy_from_slice(&index.to_le_bytes());
+        let digest = Digest::compute("placement", message);
         let halves = digest.0.as_chunks().0;
         Self([u64::from_le_bytes(halves[0]), u64::from_le_bytes(halves[1])])
     }
@@ -97,32 +101,32 @@ impl Placement {
 }
 
 struct Ranking {
-    hasher: Hasher,
+    network_id: Digest,
     firms: Vec<Firm>,
 }
 
 impl Ranking {
     fn new(network: &Network, excluded: &[AuditorId]) -> Self {
-        let hasher = Hasher::new("placement").chain(network.id());
+        let network_id = network.id();
         let mut firms = BTreeMap::<_, Vec<_>>::new();
         for (id, auditor, status) in network.auditor_records() {
             if status == Status::Active && excluded.binary_search(&id).is_err() {
                 firms
                     .entry(auditor.firm)
                     .or_default()
-                    .push((id, Key::derive(&hasher, b'a', id.0.into())));
+                    .push((id, Key::derive(&network_id, b'a', id.0.into())));
             }
         }
         assert!(firms.len() >= COMMITTEE_SIZE, "receivers span only {} firms", firms.len());
         let firms = (firms.into_iter()).map(|(id, receivers)| Firm {
-            key: Key::derive(&hasher, b'f', id.0.into()),
+            key: Key::derive(&network_id, b'f', id.0.into()),
             receivers,
         });
-        Self { firms: firms.collect(), hasher }
+        Self { firms: firms.collect(), network_id }
     }
 
     fn derive_key(&self, position: u64) -> Key {
-        Key::derive(&self.hasher, b'p', position)
+        Key::derive(&self.network_id, b'p', position)
     }
 
     fn list_committees_of(&self, auditor: AuditorId, positions: &[u64]) -> Vec<(u64, Committee)> {
