@@ -40,7 +40,9 @@ impl ShareCounts {
 
     fn get_digest(&mut self, auditor: AuditorId) -> &mut ShareDigest {
         let index = usize::from(auditor.0);
-        self.digests.resize(self.digests.len().max(index + 1), ShareDigest::default());
+        if index >= self.digests.len() {
+            self.digests.resize(index + 1, ShareDigest::default());
+        }
         &mut self.digests[index]
     }
 
@@ -65,10 +67,8 @@ impl ShareCounts {
         let positions = Vec::from_iter(commit.positions.iter());
         let chunks = Vec::from_iter(positions.chunks(PLACEMENT_CHUNK_LENGTH));
         let rows = map_items(&chunks, positions.len(), |chunk| {
-            Vec::from_iter(chunk.iter().map(|&position| {
-                let share = ShareDigest::from_share(position, commit.generation);
-                (placement.get_committee(position), share)
-            }))
+            let shares = chunk.iter().map(|&it| ShareDigest::from_share(it, commit.generation));
+            Vec::from_iter(placement.list_committees(chunk).into_iter().zip(shares))
         });
         for &(committee, share) in rows.iter().flatten() {
             committee.auditors().into_iter().for_each(|auditor| self.add_shares(auditor, share));

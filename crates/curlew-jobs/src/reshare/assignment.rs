@@ -208,6 +208,10 @@ impl<'a> Assignment<'a> {
         self.placement.get_committee(position)
     }
 
+    pub(super) fn list_new_committees(&self, positions: &[u64]) -> Vec<Committee> {
+        self.placement.list_committees(positions)
+    }
+
     /// Returns a planned `row`, if this auditor is one of at least 4 holders.
     pub(super) fn assign_old_row(&self, row: Row) -> Option<OldRow> {
         let (holders, dealers) = self.find_dealers(&row.info)?;

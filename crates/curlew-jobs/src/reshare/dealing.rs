@@ -13,9 +13,9 @@ use curlew_crypto::{
     COMMITTEE_SIZE, Element, Extension, Hasher, IndexedPrg, Seat, Secret, SecretWords, THRESHOLD,
     expand_key,
 };
+use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Plan;
-use curlew_messages::{Committee, codec};
 
 use super::assignment::{Assignment, Description, FINGERPRINT_BYTES, OldRow};
 use super::stream::{Readers, Writers};
@@ -100,7 +100,6 @@ impl Seeds {
 struct DealtRow {
     /// In the list of old rows.
     index: usize,
-    new_committee: Committee,
     /// This auditor's Lagrange weight.
     weight: Element,
 }
@@ -149,8 +148,7 @@ fn deal_part(
             if let Some((seat, _)) = old.dealers.iter().find(|it| it.1 == assignment.auditor) {
                 let mask = old.dealers.iter().map(|(seat, _)| 1 << seat.index()).sum();
                 let weight = get_quorum_weights(mask)[seat.index()];
-                let new_committee = assignment.get_new_committee(old.row.info.position);
-                chunk.push(DealtRow { index: old_rows.len(), new_committee, weight });
+                chunk.push(DealtRow { index: old_rows.len(), weight });
             }
             old_rows.push(old);
         }
@@ -221,6 +219,8 @@ fn deal_chunk(
     // The seeds are fresh for the job, which deals each position once.
     let position = old_rows[first.index].row.info.position.to_le_bytes();
     let key = Hasher::new("reshare/old-sharing").chain(mask_seed.expose()).chain(position).finish();
+    let positions = Vec::from_iter(chunk.iter().map(|it| old_rows[it.index].row.info.position));
+    let committees = assignment.list_new_committees(&positions);
     let random_count = assignment.get_old_share_count();
     let get_length = |row: &Row| row.record.len() + row.flow.len() + 1;
     let lengths = chunk.iter().map(|dealt| get_length(&old_rows[dealt.index].row));
@@ -228,14 +228,16 @@ fn deal_chunk(
     // The two sharings of a mask have only their secret in common.
     let mut old = Sharing::draw(&Secret::from(key.0), chunk.len() * random_count);
     let mut start = 0;
-    for (dealt, old_secrets) in chunk.iter().zip(old.get_secrets().chunks(random_count)) {
+    for ((dealt, committee), old_secrets) in
+        chunk.iter().zip(&committees).zip(old.get_secrets().chunks(random_count))
+    {
         let row = &old_rows[dealt.index].row;
         let end = start + get_length(row);
         let elements = row.record.iter().chain(&row.flow).map(|&element| element * dealt.weight);
         (new.get_secrets()[start..end].iter_mut())
             .zip(elements.chain([old_secrets[0]]))
             .for_each(|(secret, value)| *secret = value);
-        for (seat, receiver) in dealt.new_committee.seats().filter(|&(seat, _)| is_seeded(seat)) {
+        for (seat, receiver) in committee.seats().filter(|&(seat, _)| is_seeded(seat)) {
             let shares = &mut new.get_values(1 + seat.index())[start..end];
             seeds.expand(receiver, row.info.position, shares).expect("each receiver has a seed");
         }
@@ -253,7 +255,7 @@ fn deal_chunk(
         seeded_entry.clear();
         seeded_entry.extend_from_slice(&fingerprint);
         seeded_entry = codec::append(&(end - start), seeded_entry);
-        for (seat, receiver) in dealt.new_committee.seats() {
+        for (seat, receiver) in committees[index].seats() {
             if dealers[0].1 == assignment.auditor {
                 writers.push(receiver, DESCRIPTION_STREAM, position, &description, &[]);
             }

@@ -7,11 +7,15 @@
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
 
+use curlew_crypto::vector::run_with_bmi2;
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
 
 use crate::ids::MAX_FIRM_COUNT;
 use crate::roster::Status;
 use crate::{AuditorId, Committee, Draw, Network};
+
+/// The positions whose firms are ranked together, in the lanes of vector registers.
+const LANE_COUNT: usize = 8;
 
 /// 128 pseudorandom bits of a position, a firm or an auditor.
 #[derive(Clone, Copy)]
@@ -82,8 +86,20 @@ impl Placement {
     /// Returns the committee of the row at `position`.
     pub fn get_committee(&self, position: u64) -> Committee {
         match &self.0 {
-            Method::Ranking(ranking) => ranking.select_committee(ranking.derive_key(position)),
+            Method::Ranking(ranking) => {
+                ranking.select_committees(&[ranking.derive_key(position)])[0]
+            }
             Method::Draw(draw) => draw.get_committee(position),
+        }
+    }
+
+    /// Returns the committee of each of `positions`, faster than [`Self::get_committee`].
+    pub fn list_committees(&self, positions: &[u64]) -> Vec<Committee> {
+        match &self.0 {
+            Method::Ranking(ranking) => ranking.list_committees(&Vec::from_iter(
+                positions.iter().map(|&it| ranking.derive_key(it)),
+            )),
+            Method::Draw(draw) => positions.iter().map(|&it| draw.get_committee(it)).collect(),
         }
     }
 
@@ -132,35 +148,112 @@ impl Ranking {
     fn list_committees_of(&self, auditor: AuditorId, positions: &[u64]) -> Vec<(u64, Committee)> {
         let has_auditor = |firm: &&Firm| firm.receivers.iter().any(|&(id, _)| id == auditor);
         let Some(firm) = self.firms.iter().find(has_auditor) else { return Vec::new() };
-        let find_committee = |&position: &u64| {
+        let (mut candidates, mut keys) = (Vec::new(), Vec::new());
+        for &position in positions {
             let key = self.derive_key(position);
-            let committee =
-                (firm.select_auditor(key) == auditor).then(|| self.select_committee(key))?;
-            committee.find_seat(auditor).map(|_| (position, committee))
-        };
-        positions.iter().filter_map(find_committee).collect()
+            if firm.select_auditor(key) == auditor {
+                candidates.push(position);
+                keys.push(key);
+            }
+        }
+        let committees = candidates.into_iter().zip(self.list_committees(&keys));
+        committees.filter(|(_, committee)| committee.auditors().contains(&auditor)).collect()
+    }
+
+    fn list_committees(&self, positions: &[Key]) -> Vec<Committee> {
+        let (groups, remainder) = positions.as_chunks::<LANE_COUNT>();
+        let mut committees = Vec::with_capacity(positions.len());
+        run_with_bmi2(
+            #[inline(always)]
+            || {
+                for group in groups {
+                    committees.extend_from_slice(&self.select_committees(group));
+                }
+            },
+        );
+        committees.extend(remainder.iter().map(|&position| self.select_committees(&[position])[0]));
+        committees
     }
 
     /// Ranks the firms by counting, which needs no branch. The first of equal scores wins.
-    fn select_committee(&self, position: Key) -> Committee {
-        let (mut scores, mut ranks) = ([0; MAX_FIRM_COUNT], [0u8; MAX_FIRM_COUNT]);
-        for (index, firm) in self.firms.iter().enumerate() {
-            let (score, mut rank) = (firm.key.compute_score(position), 0);
-            for (&other_score, other_rank) in scores[..index].iter().zip(&mut ranks) {
-                let is_behind = u8::from(other_score >= score);
-                rank += is_behind;
-                *other_rank += 1 - is_behind;
+    #[inline(always)]
+    #[allow(
+        clippy::needless_range_loop,
+        reason = "a loop over the lanes becomes vector instructions"
+    )]
+    fn select_committees<const N: usize>(&self, positions: &[Key; N]) -> [Committee; N] {
+        let scores = &mut [[0; N]; MAX_FIRM_COUNT][..self.firms.len()];
+        for (scores, firm) in scores.iter_mut().zip(&self.firms) {
+            for lane in 0..N {
+                scores[lane] = firm.key.compute_score(positions[lane]);
             }
-            (scores[index], ranks[index]) = (score, rank);
         }
-        let mut ranking = [0u8; MAX_FIRM_COUNT];
-        for (index, &rank) in (0..).zip(&ranks[..self.firms.len()]) {
-            ranking[usize::from(rank)] = index;
+        let (mut ranks, mut rankings) = ([[0u64; N]; MAX_FIRM_COUNT], [[0u8; MAX_FIRM_COUNT]; N]);
+        for (index, &score) in scores.iter().enumerate() {
+            let mut rank = [0; N];
+            for (other_score, other_rank) in scores[..index].iter().zip(&mut ranks) {
+                for lane in 0..N {
+                    let is_behind = u64::from(other_score[lane] >= score[lane]);
+                    rank[lane] += is_behind;
+                    other_rank[lane] += 1 - is_behind;
+                }
+            }
+            ranks[index] = rank;
         }
-        let mut auditors = [AuditorId(0); COMMITTEE_SIZE];
-        for (auditor, &index) in auditors.iter_mut().zip(&ranking) {
-            *auditor = self.firms[usize::from(index)].select_auditor(position);
+        for (index, rank) in (0..).zip(&ranks[..self.firms.len()]) {
+            for lane in 0..N {
+                rankings[lane][rank[lane] as usize] = index;
+            }
         }
-        auditors.into()
+        let mut auditors = [[AuditorId(0); COMMITTEE_SIZE]; N];
+        for lane in 0..N {
+            for (auditor, &index) in auditors[lane].iter_mut().zip(&rankings[lane]) {
+                *auditor = self.firms[usize::from(index)].select_auditor(positions[lane]);
+            }
+        }
+        auditors.map(Committee::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+
+    use curlew_crypto::Hasher;
+
+    use super::*;
+
+    fn hash_key(network_id: Digest, domain: u8, index: u64) -> Key {
+        let hasher = Hasher::new("placement").chain(network_id).chain([domain]);
+        let digest = hasher.chain(index.to_le_bytes()).finish();
+        Key([0, 1].map(|half| u64::from_le_bytes(digest.0.as_chunks().0[half])))
+    }
+
+    #[test]
+    fn every_form_has_the_committees_of_a_stable_sort() {
+        let network_id = Digest::compute("test", []);
+        let positions = Vec::from_iter((0..203).map(|index| index << 40 | index));
+        for firm_count in [7, 12, MAX_FIRM_COUNT as u16] {
+            // Firms 9 apart have equal scores.
+            let create_firm = |firm: u16| Firm {
+                key: hash_key(network_id, b'f', (firm % 9).into()),
+                receivers: (2 * firm..2 * firm + 2)
+                    .map(|id| (AuditorId(id), hash_key(network_id, b'a', id.into())))
+                    .collect(),
+            };
+            let expected = Vec::from_iter(positions.iter().map(|&position| {
+                let key = hash_key(network_id, b'p', position);
+                let mut firms = Vec::from_iter((0..firm_count).map(create_firm));
+                firms.sort_by_key(|firm| Reverse(firm.key.compute_score(key)));
+                Committee::from(std::array::from_fn(|index| firms[index].select_auditor(key)))
+            }));
+            let firms = (0..firm_count).map(create_firm).collect();
+            let placement = Placement(Method::Ranking(Ranking { network_id, firms }));
+            assert_eq!(placement.list_committees(&positions), expected);
+            assert!(positions.iter().map(|&it| placement.get_committee(it)).eq(expected.clone()));
+            let seats = positions.iter().copied().zip(expected);
+            let seats = Vec::from_iter(seats.filter(|it| it.1.find_seat(AuditorId(3)).is_some()));
+            assert_eq!(placement.list_committees_of(AuditorId(3), &positions), seats);
+        }
     }
 }
