@@ -4,8 +4,7 @@
 mod x86;
 
 use aes::Aes256Enc;
-use aes::cipher::{KeyIvInit, StreamCipher};
-use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use aes::cipher::{InnerIvInit, KeyInit, StreamCipher};
 
 use crate::vector::vectorize;
 use crate::{Element, MODULUS, Secret};
@@ -17,36 +16,42 @@ pub fn expand_key(key: &Secret, words: &mut [Element]) {
     if x86::try_expand_key(key.expose(), words) {
         return;
     }
-    expand_portably(key, words);
+    expand_portably(&Aes256Enc::new(key.expose().into()), 0, words);
 }
 
-fn expand_portably(key: &Secret, words: &mut [Element]) {
-    let mut cipher = ctr::Ctr32LE::<Aes256Enc>::new(key.expose().into(), &[0; 16].into());
-    sample_words(|bytes| cipher.write_keystream(bytes), words);
+/// `index` is the high half of each little-endian counter block.
+fn expand_portably(cipher: &Aes256Enc, index: u64, words: &mut [Element]) {
+    let first_block = (u128::from(index) << 64).to_le_bytes();
+    let mut stream =
+        ctr::Ctr32LE::from_core(ctr::CtrCore::inner_iv_init(cipher, &first_block.into()));
+    sample_words(|bytes| stream.write_keystream(bytes), words);
 }
 
-/// An independent pseudorandom word sequence for each index, all from one key schedule. It suits short
-/// sequences, for which the backend of [`expand_key`] spends most of its time on copying round keys.
-pub struct IndexedPrg(EncryptingKey);
+/// An independent pseudorandom word sequence for each index, all from one key schedule.
+pub struct IndexedPrg {
+    #[cfg(target_arch = "x86_64")]
+    round_keys: Option<x86::RoundKeys>,
+    cipher: Aes256Enc,
+}
 
 impl IndexedPrg {
     /// Creates the generator of `key`, which serves no other purpose.
     pub fn new(key: &Secret) -> Self {
-        let key = UnboundCipherKey::new(&AES_256, key.expose()).and_then(EncryptingKey::ctr);
-        Self(key.expect("a secret has the length of an AES-256 key"))
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            round_keys: x86::RoundKeys::new(key.expose()),
+            cipher: Aes256Enc::new(key.expose().into()),
+        }
     }
 
     /// Fills `words` with the sequence of `index`.
     #[inline]
     pub fn expand(&self, index: u64, words: &mut [Element]) {
-        let mut counter = u128::from(index) << 64;
-        let read_stream = |bytes: &mut [u8]| {
-            bytes.fill(0);
-            let context = EncryptionContext::Iv128(counter.to_be_bytes().into());
-            self.0.less_safe_encrypt(bytes, context).expect("the context is that of CTR mode");
-            counter += bytes.len().div_ceil(16) as u128;
-        };
-        sample_words(read_stream, words);
+        #[cfg(target_arch = "x86_64")]
+        if self.round_keys.as_ref().is_some_and(|keys| keys.try_expand(index, words)) {
+            return;
+        }
+        expand_portably(&self.cipher, index, words);
     }
 }
 
@@ -119,13 +124,23 @@ mod tests {
                 Secret::from(crate::Digest::compute("test", usize::to_le_bytes(word_count)).0);
             let [mut actual, mut expected] = [(); 2].map(|()| vec![Element::ONE; word_count]);
             expand_key(&key, &mut actual);
-            expand_portably(&key, &mut expected);
+            let generator = IndexedPrg::new(&key);
+            expand_portably(&generator.cipher, 0, &mut expected);
             assert_eq!(actual, expected, "{word_count} words");
-            #[cfg(target_arch = "x86_64")]
-            if x86::is_supported() {
+            for index in [0, 1, 1 << 32, u64::MAX] {
+                expand_portably(&generator.cipher, index, &mut expected);
                 actual.fill(Element::ONE);
-                assert!(x86::try_expand_without_vaes(key.expose(), &mut actual));
-                assert_eq!(actual, expected, "{word_count} words without VAES");
+                generator.expand(index, &mut actual);
+                assert_eq!(actual, expected, "{word_count} words of index {index}");
+                #[cfg(target_arch = "x86_64")]
+                if let Some(keys) = &generator.round_keys {
+                    actual.fill(Element::ONE);
+                    assert!(keys.try_expand_without_vaes(index, &mut actual));
+                    assert_eq!(
+                        actual, expected,
+                        "{word_count} words of index {index} without VAES"
+                    );
+                }
             }
         }
     }

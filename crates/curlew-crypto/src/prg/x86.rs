@@ -16,25 +16,49 @@ const ROUND_KEY_COUNT: usize = 15;
 /// The registers that are encrypted together.
 const REGISTER_COUNT: usize = 8;
 
-/// Writes the low 61 bits of each 8 bytes of the key stream to `words`. Returns `false`, and leaves `words`
-/// unspecified, if one of them is the modulus or the processor lacks AES-NI or AVX2.
+/// [`RoundKeys::try_expand`] with index 0, or `false` if the processor lacks AES-NI or AVX2.
 pub fn try_expand_key(key: &[u8; 32], words: &mut [Element]) -> bool {
-    if is_x86_feature_detected!("vaes") && is_supported() {
-        // SAFETY: the processor has these features.
-        return unsafe { write_words_with_vaes(key, words) };
+    // A move of the round keys could leave a copy on the stack.
+    let mut round_keys = RoundKeys(Zeroizing::new(cast([0u128; ROUND_KEY_COUNT])));
+    round_keys.try_write(key) && round_keys.try_expand(0, words)
+}
+
+/// The key schedule of AES-256. It is used only after [`Self::try_write`] has succeeded.
+pub struct RoundKeys(Zeroizing<[__m128i; ROUND_KEY_COUNT]>);
+
+impl RoundKeys {
+    /// Returns `None` if the processor lacks AES-NI or AVX2.
+    pub fn new(key: &[u8; 32]) -> Option<Self> {
+        let mut round_keys = Self(Zeroizing::new(cast([0u128; ROUND_KEY_COUNT])));
+        round_keys.try_write(key).then_some(round_keys)
     }
-    try_expand_without_vaes(key, words)
-}
 
-/// [`try_expand_key`] for processors before Ice Lake and Zen 3.
-pub fn try_expand_without_vaes(key: &[u8; 32], words: &mut [Element]) -> bool {
-    // SAFETY: the processor has these features.
-    is_supported() && unsafe { write_words_with_aes_ni(key, words) }
-}
+    #[inline]
+    fn try_write(&mut self, key: &[u8; 32]) -> bool {
+        let is_supported = is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx2");
+        if is_supported {
+            // SAFETY: the processor has these features.
+            unsafe { write_round_keys(key, &mut self.0) };
+        }
+        is_supported
+    }
 
-/// Whether the processor has AES-NI and AVX2.
-pub fn is_supported() -> bool {
-    is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx2")
+    /// Writes the low 61 bits of each 8 bytes of the key stream to `words`. `index` is the high half of each
+    /// counter block. Returns `false`, and leaves `words` unspecified, if one of them is the modulus.
+    #[inline]
+    pub fn try_expand(&self, index: u64, words: &mut [Element]) -> bool {
+        if is_x86_feature_detected!("vaes") {
+            // SAFETY: the processor has VAES, and `try_write` has found the other features.
+            return unsafe { write_words_with_vaes(self, index, words) };
+        }
+        self.try_expand_without_vaes(index, words)
+    }
+
+    /// [`Self::try_expand`] for processors before Ice Lake and Zen 3.
+    pub fn try_expand_without_vaes(&self, index: u64, words: &mut [Element]) -> bool {
+        // SAFETY: `try_write` has found these features.
+        unsafe { write_words_with_aes_ni(self, index, words) }
+    }
 }
 
 /// Defines the function `$name` for registers with the blocks of the counters `$counter`.
@@ -42,13 +66,11 @@ macro_rules! define_writer {
     ($name:ident, $features:literal, [$($counter:literal),*], $broadcast:expr,
         $xor:ident, $and:ident, $or:ident, $add:ident, $compare:ident, $round:ident, $last_round:ident) => {
         #[target_feature(enable = $features)]
-        fn $name(key: &[u8; 32], words: &mut [Element]) -> bool {
+        fn $name(RoundKeys(round_keys): &RoundKeys, index: u64, words: &mut [Element]) -> bool {
             const BLOCK_COUNT: usize = [$($counter),*].len();
             const GROUP_WORD_COUNT: usize = 2 * BLOCK_COUNT * REGISTER_COUNT;
-            let mut round_keys = Zeroizing::new([_mm_setzero_si128(); ROUND_KEY_COUNT]);
-            write_round_keys(key, &mut round_keys);
             let (mut counters, mut invalid_lanes) =
-                (cast([$($counter as u128),*]), cast([0u128; BLOCK_COUNT]));
+                (cast([$([$counter, index]),*]), cast([0u128; BLOCK_COUNT]));
             let (groups, last_words) = words.as_chunks_mut::<GROUP_WORD_COUNT>();
             let mut last_group = [Element::ZERO; GROUP_WORD_COUNT];
             for group in groups.iter_mut().chain((!last_words.is_empty()).then_some(&mut last_group)) {
