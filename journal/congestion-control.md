@@ -69,6 +69,22 @@ so every figure is a lower bound. Each figure is one run, the link's bytes inclu
 At a load of 214 the first version used 77% of 20 Mbit/s and 47% of 100. Other members' verdicts then took 1 s too, and the controller
 takes that delay for a queue.
 
+## The link's share at commit 5a20d380
+
+One `curlew submit --wait` at size class 12, with 10 firms and 400,000 listed identifiers, in a network namespace. `tc htb` limits all that the gateway sends to other nodes,
+with an MTU of 1,500, a queue of about 100 ms and no added delay. The share is the link's bytes over its capacity for the command's whole run, start and last verdict included.
+Each row has 3 runs. Every payment passed, and no attempt was refused.
+
+| uplink, Mbit/s | payments | time, s | share of the link | KB a payment | packets dropped | load on 32 cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | 3,000 | 35.0 to 35.5 | 98.8 to 99.2% | 28.9 to 29.4 | 0.8 to 1.2% | 32 to 88 |
+| 100 | 15,000 | 32.0 to 32.5 | 97.0 to 97.5% | 25.9 to 26.4 | 0.1 to 0.2% | 39 to 98 |
+
+A busy link could be one of retransmissions. Counting only the lowest 25.9 KB for each payment, the share at 20 Mbit/s is still 87%.
+
+With 4 of 10 ledger nodes paused for 15 s, from 10 s after the start, the same files took 49.7 to 50.1 s and 47.0 to 47.7 s in 3 runs each. So the stall costs its own
+length, and again no attempt was refused.
+
 ## State
 
 Came: one record for each undecided batch, a round trip for each auditor, the messages `Ping` and `Pong`, and no timer beyond the tick and the

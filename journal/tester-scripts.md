@@ -1,6 +1,6 @@
-# The scripts of the testers of release 0.2.0
+# The scripts of the testers of releases 0.2.0 and 0.3.0
 
-Model testers showed their finds with 73 scripts on real processes, which have 94 runs with their variants. All ran against commit 76d13e9, on 32 shared cores.
+Model testers of 0.2.0 showed their finds with 73 scripts on real processes, which have 94 runs with their variants. All ran against commit 76d13e9, on 32 shared cores.
 The 92 runs of 72 scripts exited with 0, those below after a change of their setup. The other script measures [partitions under load](triage.md) (row D4).
 
 ## Obsolete setups
@@ -20,3 +20,14 @@ Seven scripts replace a list only to cause a policy change. Unchanged, they stop
 | `repro_superseded_approvals`, `repro_rotated_key_approval` | `scenarios approvals::rules` |
 | `repro_policy_upload_growth` | `waiting_command_uploads_its_policy_once` |
 | `repro_reaudit_of_expired_positions` | `shares_expire_only_after_their_pending_reaudit` |
+
+## The scripts of release 0.3.0
+
+The 11 scripts for the faults that lose data, answer wrongly, leak or stop payments ran once each against commit 1cec3391, at a load average of about 100.
+
+| scripts | exit status |
+| --- | --- |
+| the 4 on volumes, the size class, a missing statement and an identifier's affix | 0 |
+| a file over 50 and over 100 Mbit/s; recovery at 20 Mbit/s after an array and after a ledger stall | 0 |
+| the 5 on SIGHUP, descriptors, a clock step, a dead name server and a firm's DNS outage, unchanged | 2, since `genesis assemble` refuses their 7 to 9 firms |
+| those 5 with 10 firms, and no other change | 0 |
