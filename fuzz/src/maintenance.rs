@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use curlew_messages::certificate::{DailyCertificate, ReauditCertificate};
 use curlew_ledger::{BlockInput, Ledger};
+use curlew_messages::certificate::{DailyCertificate, ReauditCertificate};
 use curlew_messages::codec;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::reaudit::{Request, Rule, RuleVersion};
