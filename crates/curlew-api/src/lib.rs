@@ -13,6 +13,7 @@ mod overview;
 mod payment;
 mod problem;
 mod reaudit;
+mod rule_verdicts;
 mod statement;
 mod totals;
 mod verdict;
@@ -54,11 +55,10 @@ pub use reaudit::{
     LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,
 };
+pub use rule_verdicts::{Verdict, Verdicts};
 pub use statement::{Revision, StatementQuery, StatementResult};
 pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};
-pub use verdict::{
-    Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,
-};
+pub use verdict::{Transaction, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery};
 pub use void::{VoidQuery, VoidResult};
 
 /// The most payments in one request.

@@ -3,6 +3,7 @@
 use curlew_rules::{Currency, Finality, MemberId, Outcome, SanctionsMatch, SettlementDate};
 use jiff::Timestamp;
 
+use crate::verdict::VerdictQuery;
 use crate::{LatestReaudits, Transaction, Verdict, Verdicts};
 
 /// An accepted transaction of any member.
@@ -137,5 +138,12 @@ impl Page {
         self.transactions.iter_mut().for_each(|listed| listed.reaudits.incomplete = true);
         let is_beyond_filter = filter.last_position.is_some_and(|last| from > last);
         (is_beyond_filter || self.next > from && !filter.omits_passes).then_some(self)
+    }
+}
+
+impl VerdictQuery {
+    /// Returns the filter, given the id of [`Self::member`].
+    pub fn to_filter(&self, member: Option<MemberId>) -> ListingFilter {
+        ListingFilter { member, date: self.date, omits_passes: self.failed, last_position: self.to }
     }
 }

@@ -1,5 +1,7 @@
 //! `curlew reaudit`. It talks to the ledger nodes only, so it needs no gateway.
 
+mod rows;
+
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -9,36 +11,23 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::{LedgerSession, wait_for_response};
+use curlew_messages::NodeId;
 use curlew_messages::certificate::ReauditCertificate;
 use curlew_messages::maintenance::reaudit::{
-    KeyEncodingStart, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
+    ReauditStatus, Recording, Request, Rule, RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Setting, Status};
-use curlew_messages::{Network, NodeId};
+use curlew_operator::POLL_INTERVAL;
 use curlew_operator::ledger_reader::LedgerReader;
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::SettlementDate;
 
+use self::rows::{MarkCounts, open_rows, write_rows};
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
-use crate::output::{Format, RowWriter, print_object};
+use crate::output::{Format, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;
 
-/// Only JSON has the last three columns.
-const COLUMNS: [&str; 10] = [
-    "position",
-    "member",
-    "rule",
-    "policy_version",
-    "verdict",
-    "stored_keys_only",
-    "sanctions_match",
-    "unverified",
-    "unauthenticated",
-    "earlier_key_encoding",
-];
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a new verdict, `--wait` names the cause.
 const STALL_WARNING_DELAY: Duration = Duration::from_secs(20);
 
@@ -308,14 +297,6 @@ async fn request_reaudit(
     Ok(confirmation.result)
 }
 
-fn count_columns(format: Format) -> usize {
-    COLUMNS.len() - if format == Format::Json { 0 } else { 3 }
-}
-
-fn open_rows(format: Format) -> std::io::Result<RowWriter> {
-    RowWriter::open_stdout(format, &COLUMNS[..count_columns(format)])
-}
-
 /// Returns the last status, unless the ledger has no request, and `marks` with the printed verdicts.
 async fn print_verdicts(
     ledger: &mut LedgerReader,
@@ -393,79 +374,6 @@ async fn print_verdicts(
             ledger.follow_ledger(POLL_INTERVAL).await;
         }
     }
-}
-
-/// The numbers of printed verdicts, and of those with the marks that only JSON shows.
-#[derive(Default)]
-struct MarkCounts {
-    first_stored_position: u64,
-    total: u64,
-    /// The verdicts from `first_stored_position` on.
-    stored: u64,
-    unverified: u64,
-    unauthenticated: u64,
-    earlier_key_encoding: u64,
-}
-
-impl MarkCounts {
-    fn add_results(&mut self, network: &Network, rule: Rule, results: &[RuleResult]) {
-        let encoding_start = KeyEncodingStart::from_network(network);
-        for result in results {
-            self.total += 1;
-            self.stored += u64::from(result.position >= self.first_stored_position);
-            self.unverified += u64::from(result.is_unverified);
-            self.unauthenticated += u64::from(result.is_unauthenticated);
-            self.earlier_key_encoding += u64::from(encoding_start.is_marked(rule, result.position));
-        }
-    }
-
-    fn print_warnings(&self) {
-        if let count @ 1.. = self.unverified {
-            print_notice!(
-                "warning: {count} verdicts are on records that moved from 4 or 5 holders without a check"
-            );
-        }
-        if let count @ 1.. = self.unauthenticated {
-            print_notice!(
-                "warning: {count} records do not match their authenticators, so they fail without an evaluation"
-            );
-        }
-        if let count @ 1.. = self.earlier_key_encoding {
-            print_notice!(
-                "warning: {count} verdicts are marked earlier_key_encoding: their payments have the screening \
-                 keys of an earlier release, and may get another verdict from `curlew screen`"
-            );
-        }
-    }
-}
-
-/// `senders` has the member of each position from that of the first of `results` on.
-fn write_rows(
-    rows: &mut RowWriter,
-    format: Format,
-    network: &Network,
-    RuleVersion { rule, policy }: RuleVersion,
-    results: &[RuleResult],
-    senders: &[MemberId],
-) -> anyhow::Result<()> {
-    let encoding_start = KeyEncodingStart::from_network(network);
-    for result in results {
-        let member = senders[(result.position - results[0].position) as usize];
-        let cells = [
-            result.position.into(),
-            network.member_directory().get_name(member).into(),
-            rule.name().into(),
-            policy.version.into(),
-            api::Verdict::from(result.passes).into(),
-            rule.covers_stored_keys_only(result.passes).into(),
-            rule.select_match_mark(result.passes).into(),
-            result.is_unverified.into(),
-            result.is_unauthenticated.into(),
-            encoding_start.is_marked(rule, result.position).into(),
-        ];
-        rows.write_row(&cells[..count_columns(format)])?;
-    }
-    Ok(rows.flush_if_streaming()?)
 }
 
 /// Returns the verified certificate that `query` names, from the ledger nodes.

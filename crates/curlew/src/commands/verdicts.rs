@@ -4,12 +4,13 @@ pub(super) mod listing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Args;
 use curlew_client::api::{
     LatestReaudits, ListingFilter, MAX_PAGE_LENGTH, Transaction, VerdictQuery, VerdictStreamQuery,
 };
+use curlew_operator::POLL_INTERVAL;
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_operator::process::wait_for_interruption;
 use curlew_rules::SettlementDate;
@@ -43,8 +44,6 @@ const COLUMNS: [&str; 18] = [
 ];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 13;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct VerdictArguments {
