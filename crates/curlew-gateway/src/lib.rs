@@ -64,10 +64,10 @@ pub use self::reads::certificates::{AssemblyError, CertificateAssembler};
 pub use self::reads::lookup::Attempt;
 use self::reads::lookup::FOREIGN_SHARD_REASON;
 pub use self::reads::previous_closing::matches_previous_closing;
-pub use self::reads::recovery;
 use self::reads::sent_totals::SentTotalsFetcher;
 pub use self::reads::totals::TotalsError;
 use self::reads::totals::TotalsFetcher;
+pub use self::reads::view::{INCOMPLETE_INDEX_REASON, ReadView, UNRECORDED_VERDICT_REASON};
 pub use self::replicas::ReplicaFrame;
 use self::replicas::{ReplicaContext, Replicas};
 pub use self::requests::{ClientOutput, Request, RequestId, Response};
@@ -406,7 +406,7 @@ impl Gateway {
         let is_sole = !self.ledger.is_replicated();
         let result = match request {
             _ if !is_sole && self.ledger.catch_up.awaits_skipped_log() => {
-                Err(Rejection::NotReady(recovery::INCOMPLETE_INDEX_REASON))
+                Err(Rejection::NotReady(INCOMPLETE_INDEX_REASON))
             }
             // Shards divide a request evenly, so a coordinator's queue stands for those of all owners.
             Request::SubmitPayments(payments)

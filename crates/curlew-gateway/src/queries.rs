@@ -15,7 +15,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::shards::ShardSet;
 use curlew_rules::{MemberTotals, SentTotals, SettlementDate};
 
-use crate::recovery::Recovery;
+use crate::reads::view::ReadView;
 use crate::{Attempt, CertificateAssembler, Gateway, GatewayError, GatewayStatistics, TotalsError};
 
 impl Gateway {
@@ -46,15 +46,11 @@ impl Gateway {
     /// Returns the highest ordered position that is neither accepted nor refused, or before which a
     /// page can end because another process may have served its verdict.
     pub fn get_last_undecided_position(&self) -> Option<u64> {
-        let (recovery, index_writer) = (self.get_recovery(), &self.ledger.index_writer);
-        let unverified = match recovery {
-            Recovery::Replicated { verified_position, .. } => {
-                (verified_position.max(1)..self.ledger.next_position()).next_back()
-            }
-            _ => None,
-        };
+        let (view, index_writer) = (self.get_read_view(), &self.ledger.index_writer);
+        let unverified = (view.get_replica_verified_position())
+            .and_then(|position| (position.max(1)..view.next_position).next_back());
         let recent =
-            index_writer.find_last_pending_position(|sender, it| recovery.is_recent(sender, it));
+            index_writer.find_last_pending_position(|sender, it| view.is_recent(sender, it));
         unverified.max(recent).max(index_writer.get_last_undecided_position())
     }
 
@@ -134,9 +130,11 @@ impl Gateway {
         &self.ledger.activity
     }
 
-    /// Returns the limits on the answers from the index, as of the last [`Self::handle_timeout`].
-    pub fn get_recovery(&self) -> Recovery {
-        self.reader().get_recovery()
+    /// Returns the limits on an answer from a later read of the index.
+    pub fn get_read_view(&self) -> ReadView {
+        let mut view = self.reader().get_read_view();
+        view.recency = self.replicas.get_recency();
+        view
     }
 
     /// Returns the latest attempt of the payment with `id_tag` that this process knows of. Only

@@ -8,7 +8,7 @@ use curlew_rules::BalanceStatement;
 
 use crate::admission::{Admission, Rejection};
 use crate::advice_log::{FinalAdvice, Presentation, SealedTransaction};
-use crate::reads::recovery::UNRECORDED_VERDICT_REASON;
+use crate::reads::view::UNRECORDED_VERDICT_REASON;
 use crate::tags::TaggedPayment;
 
 /// Identifies a request within one process.

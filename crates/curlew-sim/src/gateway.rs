@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
-use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{
     AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Gateway, Presentation, ReplicaConfig,
     ReplicaFrame, SealedTransaction,
@@ -369,8 +368,8 @@ impl Simulation {
         from: u64,
         is_current: bool,
     ) -> Option<VerdictPage> {
-        let (recovery, index) =
-            (self.get_replica(gateway)?.get_recovery(), self.gateways[&gateway].get_index());
+        let (view, index) =
+            (self.get_replica(gateway)?.get_read_view(), self.gateways[&gateway].get_index());
         let index = self.add_segments(&index);
         let read_from = |from| read_page(&index, from, usize::MAX).expect("the index is valid");
         let mut page = read_from(from);
@@ -379,16 +378,8 @@ impl Simulation {
             page.transactions.extend(further.transactions);
             page.next = further.next;
         }
-        let recovery = match recovery {
-            Recovery::Replicated { member, .. } if !is_current => Recovery::Replicated {
-                member,
-                verified_position: 0,
-                timeout_position: 0,
-                recent_position: 0,
-            },
-            recovery => recovery,
-        };
-        let page = recovery.truncate_page(page, from).ok()?;
+        let view = if is_current { view } else { view.to_unverified() };
+        let page = view.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = gateway == NodeId::Gateway(MemberId(0))
             && self.config.has_bug(PlantedBug::FalseListing);

@@ -47,7 +47,7 @@ impl Attempt {
         match self.state {
             state if self.is_exclusive(reader) => Ok(state),
             PaymentState::Pending => Err("the ledger has yet to decide an earlier attempt"),
-            state => (reader.get_recovery().filter_state(state))
+            state => (reader.get_read_view().filter_state(state))
                 .or_else(|reason| reader.durability.get_queried_state(state).ok_or(reason)),
         }
     }
@@ -59,13 +59,13 @@ impl Reader<'_> {
         &self,
         id_tag: Tag,
     ) -> Result<Result<Option<PaymentState>, &'static str>, GatewayError> {
-        let (recovery, attempt) = (self.get_recovery(), self.find_payment(id_tag)?);
+        let (view, attempt) = (self.get_read_view(), self.find_payment(id_tag)?);
         let is_owned = self.ledger.get_writable_shards().contains(Shard::from_id_tag(id_tag));
         Ok(match attempt.filter(|attempt| !attempt.is_interrupted) {
             Some(attempt) if attempt.state.get_outcome().is_some() => Ok(Some(attempt.state)),
             _ if self.ledger.is_replicated() && !is_owned => Err(FOREIGN_SHARD_REASON),
             Some(attempt) => attempt.filter_state(self).map(Some),
-            None => recovery.check_absence().map(|()| None),
+            None => view.check_absence().map(|()| None),
         })
     }
 

@@ -3,9 +3,9 @@
 pub(crate) mod certificates;
 pub(crate) mod lookup;
 pub(crate) mod previous_closing;
-pub mod recovery;
 pub(crate) mod sent_totals;
 pub(crate) mod totals;
+pub mod view;
 
 use crate::keys::MemberKeys;
 use crate::ledger::LedgerView;

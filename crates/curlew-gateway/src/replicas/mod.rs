@@ -15,7 +15,7 @@ mod stall_probe;
 
 use std::collections::VecDeque;
 
-use curlew_follower::recency::ReadBarrier;
+use curlew_follower::recency::{ReadBarrier, Recency};
 use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
@@ -98,6 +98,10 @@ impl Replicas {
     pub(crate) fn handle_ledger_connection(&mut self, firm: FirmId, is_connected: bool) {
         let firms = &mut self.record_fetcher.connected_firms;
         let _ = if is_connected { firms.insert(firm) } else { firms.remove(&firm) };
+    }
+
+    pub(crate) fn get_recency(&self) -> Option<Recency> {
+        self.barrier.recency()
     }
 
     pub(crate) fn read_barrier_mut(&mut self) -> &mut ReadBarrier {

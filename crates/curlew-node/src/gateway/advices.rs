@@ -387,7 +387,7 @@ pub(super) async fn wait_for_verdicts(
     let mut verdicts = IndexedVerdicts::new();
     loop {
         let recency = backend.get_recency(query_id);
-        let (recovery, readiness) = (backend.driver.get_recovery(), backend.get_policy().map(drop));
+        let (view, readiness) = (backend.driver.get_read_view(), backend.get_policy().map(drop));
         let get_verdict = move |position, batch: Option<Arc<BatchRecord>>| {
             let batch = batch.filter(|batch| !batch.is_statement(position));
             match batch.map(|batch| (batch.get_state(position), batch)) {
@@ -396,7 +396,7 @@ pub(super) async fn wait_for_verdicts(
                 }
                 Some((PaymentState::WrittenOff { .. }, _)) => Err(BackendError::WrittenOff),
                 Some((PaymentState::Accepted { .. }, batch)) => {
-                    let result = recovery.check_pending_verdict(batch.member, position);
+                    let result = view.check_pending_verdict(batch.member, position);
                     result.map_err(create_unavailable_error).and(Err(BackendError::VerdictPending))
                 }
                 // The sender's gateway reports an acceptance before the ledger records it.

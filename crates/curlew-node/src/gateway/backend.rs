@@ -10,8 +10,7 @@ use curlew_api::{
     ReauditSummary, RefusalReason, Revision, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
-pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
-use curlew_gateway::recovery::Recovery;
+pub(super) use curlew_gateway::INCOMPLETE_INDEX_REASON;
 use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState,
@@ -180,15 +179,14 @@ impl Backend {
         position: u64,
         read_batch: impl Future<Output = Result<Option<BatchRecord>, BackendError>>,
     ) -> Result<Option<(BatchRecord, usize)>, BackendError> {
-        let (recovery, readiness) = (self.driver.get_recovery(), self.get_policy());
+        let (view, readiness) = (self.driver.get_read_view(), self.get_policy());
         let batch = read_batch.await?;
         let located = batch.map(|batch| ((position - batch.first_position) as usize, batch));
         match located.filter(|(index, batch)| (batch.accepted - batch.statements).contains(*index))
         {
             Some((index, batch)) => {
                 if !(batch.verdicts.indices() | batch.written_off).contains(index) {
-                    recovery
-                        .check_pending_verdict(batch.member, position)
+                    view.check_pending_verdict(batch.member, position)
                         .map_err(create_unavailable_error)?;
                 }
                 Ok(Some((batch, index)))
@@ -247,11 +245,9 @@ impl GatewayBackend for Backend {
         let payments = payments.into_iter().enumerate().filter(|it| !conflicts.contains(&it.0));
         let payments = Vec::from_iter(payments.map(|(_, new)| tag_payment(new)));
         // The owners of the other shards prefetch for themselves, but this process may answer a repetition.
-        let shards = match self.driver.get_recovery() {
-            Recovery::Replicated { .. } => {
-                self.call_driver(|it| Ok(it.gateway.get_owned_shards())).await?
-            }
-            _ => ShardSet::ALL,
+        let shards = match self.has_replicas() {
+            true => self.call_driver(|it| Ok(it.gateway.get_owned_shards())).await?,
+            false => ShardSet::ALL,
         };
         let mut id_tags = Vec::from_iter(payments.iter().map(|payment| payment.id_tag));
         if id_tags.len() <= MAX_INLINE_PREFETCH_COUNT {
@@ -281,7 +277,7 @@ impl GatewayBackend for Backend {
     }
 
     fn has_replicas(&self) -> bool {
-        matches!(self.driver.get_recovery(), Recovery::Replicated { .. })
+        self.driver.get_read_view().is_replicated()
     }
 
     fn get_excess_delay(&self) -> Option<std::time::Duration> {
@@ -360,7 +356,7 @@ impl GatewayBackend for Backend {
         limit: usize,
         filter: ListingFilter,
     ) -> Result<Page, BackendError> {
-        let recovery = self.driver.get_recovery();
+        let view = self.driver.get_read_view();
         let encoding_start = KeyEncodingStart::from_network(&self.driver.get_network());
         let page = self
             .read_payments(from, move |index| {
@@ -372,7 +368,7 @@ impl GatewayBackend for Backend {
         if page.transactions.iter().any(|it| usize::from(it.member.0) >= member_count) {
             return Err(create_unavailable_error(INCOMPLETE_INDEX_REASON));
         }
-        recovery.truncate_page(page, from).map_err(create_unavailable_error)
+        view.truncate_page(page, from).map_err(create_unavailable_error)
     }
 
     async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
-use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{AssemblyError, CertificateAssembler, Request, Response};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::{BatchRecord, Index};
@@ -27,11 +26,11 @@ pub(super) async fn get_certificate(
     position: u64,
     recording_timeout: Duration,
 ) -> Result<TransactionCertificate, BackendError> {
-    let recovery = backend.driver.get_recovery();
+    let view = backend.driver.get_read_view();
     let result = assemble_certificate(backend, position, recording_timeout).await;
     let is_own = |batch: BatchRecord| batch.member == backend.member;
     if matches!(result, Err(BackendError::VerdictPending | BackendError::Unavailable(_)))
-        && matches!(recovery, Recovery::Replicated { .. })
+        && view.is_replicated()
         && backend.find_batch(position).await?.is_none_or(is_own)
         && let Some(certificate) = fetch_replica_certificate(backend, position).await
     {
@@ -39,15 +38,15 @@ pub(super) async fn get_certificate(
     }
     // Another process of the member may have served the verdict from a block that this one lacks.
     if matches!(result, Err(BackendError::VerdictPending))
-        && !matches!(recovery, Recovery::CompleteIndex { .. })
+        && (view.is_replicated() || !view.has_complete_index())
         && let Some(is_own_payment) = backend.find_batch(position).await?.map(is_own)
     {
         backend.prove_recency(RecencyQuery::Periodic).await?;
-        let recovery = backend.driver.get_recovery();
+        let view = backend.driver.get_read_view();
         return match assemble_certificate(backend, position, Duration::ZERO).await {
             // The verdict of another member's payment is served only from a block.
             Err(error @ BackendError::VerdictPending) if is_own_payment => {
-                let check = recovery.check_pending_verdict(backend.member, position);
+                let check = view.check_pending_verdict(backend.member, position);
                 check.map_err(create_unavailable_error).and(Err(error))
             }
             result => result,

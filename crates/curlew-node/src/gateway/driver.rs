@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use curlew_follower::recency::Recency;
-use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{AdviceCommand, Gateway, GatewayError, IDLE_TICK_INTERVAL_MS, Job, JobOutput};
+use curlew_gateway::{
+    AdviceCommand, Gateway, GatewayError, IDLE_TICK_INTERVAL_MS, Job, JobOutput, ReadView,
+};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_relay::Router;
@@ -60,11 +60,9 @@ pub(super) struct Driver {
     readiness: watch::Sender<Readiness>,
     excess_delay_ms: watch::Sender<Option<u64>>,
     has_complete_index: watch::Sender<bool>,
-    recovery: watch::Sender<Recovery>,
-    recency: watch::Sender<Option<Recency>>,
+    read_view: watch::Sender<ReadView>,
     changes: watch::Sender<u64>,
     change_time: watch::Sender<Instant>,
-    next_position: watch::Sender<u64>,
     jobs: JoinSet<JobOutput>,
 }
 
@@ -77,14 +75,12 @@ pub(super) struct DriverHandle {
     pub(super) excess_delay_ms: watch::Receiver<Option<u64>>,
     /// Turns true once, when the index has all that the ledger recorded before this process started.
     pub(super) has_complete_index: watch::Receiver<bool>,
-    recovery: watch::Receiver<Recovery>,
-    /// The latest proof. It changes after the index, the roster and the readiness do.
-    pub(super) recency: watch::Receiver<Option<Recency>>,
+    /// It notifies only of a new proof of recency, and that changes after the index, the roster and the readiness do.
+    pub(super) read_view: watch::Receiver<ReadView>,
     /// Changes after the index does.
     pub(super) changes: watch::Receiver<u64>,
     /// When `changes` last changed.
     pub(super) change_time: watch::Receiver<Instant>,
-    pub(super) next_position: watch::Receiver<u64>,
 }
 
 impl DriverHandle {
@@ -94,8 +90,8 @@ impl DriverHandle {
     }
 
     /// Returns the limits on an answer from a later read of the index.
-    pub(super) fn get_recovery(&self) -> Recovery {
-        *self.recovery.borrow()
+    pub(super) fn get_read_view(&self) -> ReadView {
+        *self.read_view.borrow()
     }
 
     /// Runs `function` on the driver's task. Returns `None` if the gateway is stopping.
@@ -146,11 +142,9 @@ impl Driver {
             readiness: watch::Sender::new(Err("the gateway is starting")),
             excess_delay_ms: watch::Sender::default(),
             has_complete_index: watch::Sender::new(false),
-            recovery: watch::Sender::default(),
-            recency: watch::Sender::default(),
+            read_view: watch::Sender::default(),
             changes: watch::Sender::new(0),
             change_time: watch::Sender::new(Instant::now()),
-            next_position: watch::Sender::new(0),
             jobs: JoinSet::new(),
         };
         let handle = DriverHandle {
@@ -159,11 +153,9 @@ impl Driver {
             readiness: driver.readiness.subscribe(),
             excess_delay_ms: driver.excess_delay_ms.subscribe(),
             has_complete_index: driver.has_complete_index.subscribe(),
-            recovery: driver.recovery.subscribe(),
-            recency: driver.recency.subscribe(),
+            read_view: driver.read_view.subscribe(),
             changes: driver.changes.subscribe(),
             change_time: driver.change_time.subscribe(),
-            next_position: driver.next_position.subscribe(),
         };
         (driver, handle)
     }
@@ -278,10 +270,12 @@ impl Driver {
         for command in self.gateway.poll_advice_commands() {
             let _ = self.advice_commands.send(command);
         }
-        let recovery = self.gateway.get_recovery();
-        if *self.recovery.borrow() != recovery {
-            self.recovery.send_replace(recovery);
-        }
+        let view = self.gateway.get_read_view();
+        self.read_view.send_if_modified(|published| {
+            let recency = std::mem::replace(published, view).recency;
+            published.recency = recency;
+            false
+        });
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
             self.has_complete_index.send_replace(true);
         }
@@ -291,7 +285,6 @@ impl Driver {
         }
         let change_count = self.gateway.height() + self.gateway.statistics().publication_count;
         if *self.changes.borrow() != change_count {
-            self.next_position.send_replace(self.gateway.next_position());
             self.changes.send_replace(change_count);
             self.change_time.send_replace(Instant::now());
         }
@@ -307,10 +300,7 @@ impl Driver {
                 policy.map(|policy| (policy.id.version, policy.compiled.policy().clone()));
             drop(self.readiness.send_replace(readiness));
         }
-        let recency = self.gateway.read_barrier_mut().recency();
-        if *self.recency.borrow() != recency {
-            self.recency.send_replace(recency);
-        }
+        self.read_view.send_if_modified(|it| std::mem::replace(it, view).recency != view.recency);
     }
 }
 

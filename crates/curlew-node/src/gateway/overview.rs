@@ -71,7 +71,7 @@ pub(super) async fn get_overview(
 }
 
 fn get_holders(backend: &Backend, firms: &[FirmHealth]) -> Option<HolderSnapshot> {
-    backend.driver.get_recovery().check_absence().ok()?;
+    backend.driver.get_read_view().check_absence().ok()?;
     let auditors = firms.iter().flat_map(|firm| &firm.auditors);
     let unavailable_auditors: Vec<_> = auditors
         .filter(|node| !node.is_connected || node.is_suspended)

@@ -71,7 +71,7 @@ pub(super) async fn get_certificate(
     backend: &Backend,
     query: ReauditCertificateQuery,
 ) -> Result<Option<serde_json::Value>, BackendError> {
-    let completeness = backend.driver.get_recovery().check_absence();
+    let completeness = backend.driver.get_read_view().check_absence();
     match assemble_certificate(backend, query).await {
         Ok(Some(certificate)) => Ok(Some(certificate)),
         result => completeness.map_err(create_unavailable_error).and(result),

@@ -34,23 +34,24 @@ impl Backend {
 
     /// Returns the proof of the query `query_id`, if that has completed.
     pub(super) fn get_recency(&self, query_id: u64) -> Result<Recency, BackendError> {
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
-        let recency = self.driver.recency.borrow().filter(|it| it.covers_query(query_id));
+        let view = self.driver.get_read_view();
+        view.check_absence().map_err(create_unavailable_error)?;
+        let recency = view.recency.filter(|it| it.covers_query(query_id));
         recency.ok_or_else(|| create_unavailable_error(UNCONFIRMED_REASON))
     }
 
     /// Waits until the index and the roster have every block that is final now.
     pub(super) async fn prove_recency(&self, query: RecencyQuery) -> Result<Recency, BackendError> {
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        self.driver.get_read_view().check_absence().map_err(create_unavailable_error)?;
         self.wait_for_query(self.select_query(query).await?).await
     }
 
     /// Waits for the proof of the query `query_id`.
     pub(super) async fn wait_for_query(&self, query_id: u64) -> Result<Recency, BackendError> {
-        let mut proofs = self.driver.recency.clone();
+        let mut views = self.driver.read_view.clone();
         let mut wait = IndexWait::start(&self.driver.change_time, RECENCY_TIMEOUT);
         tokio::select! {
-            _ = proofs.wait_for(|proof| proof.is_some_and(|it| it.covers_query(query_id))) => {}
+            _ = views.wait_for(|view| view.recency.is_some_and(|it| it.covers_query(query_id))) => {}
             () = async { while wait.wait_for_change().await {} } => {}
         }
         self.get_recency(query_id)

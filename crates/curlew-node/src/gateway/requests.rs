@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_api::Revision;
-use curlew_gateway::recovery::UNRECORDED_VERDICT_REASON;
+use curlew_gateway::UNRECORDED_VERDICT_REASON;
 use curlew_gateway::{
     Admission, ClientOutput, Rejection, Request, RequestId, Response, TaggedPayment,
 };

@@ -71,7 +71,7 @@ pub(super) async fn observe_positions(backend: Backend) {
     loop {
         let query_ms = backend.staleness.now_ms();
         let is_current = backend.prove_recency(RecencyQuery::Periodic).await.is_ok();
-        let next_position = *backend.driver.next_position.borrow();
+        let next_position = backend.driver.get_read_view().next_position;
         let version = backend.call_driver(|driver| {
             Ok(driver.gateway.get_loaded_policy().map_or(0, |it| it.id.version))
         });

@@ -499,7 +499,7 @@ fn last_undecided_position_covers_a_position_that_can_end_a_page() {
         simulation.run_for(5);
         let gateway = simulation.get_replica(GATEWAY).unwrap();
         if gateway.next_position() > 1
-            && gateway.get_recovery().check_pending_verdict(MEMBER, 1).is_err()
+            && gateway.get_read_view().check_pending_verdict(MEMBER, 1).is_err()
         {
             assert_eq!(gateway.get_last_undecided_position(), Some(1));
             checked_count += 1;
