@@ -1,28 +1,30 @@
 //! The messages between nodes. The transport authenticates the sender of each.
 
 mod announcement_frames;
+mod deal;
+mod feed;
 
 use bytes::Bytes;
-use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
-use curlew_crypto::Digest;
+use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_derive::Tagged;
-use curlew_rules::{PublicTerms, SettlementDate};
+use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
 pub use self::announcement_frames::AnnouncementFrames;
+pub use self::deal::{Deal, DealtBundle};
+pub use self::feed::{FeedItem, Subscription};
 use crate::advice_counter::{
     CollectionRequest, CounterKey, CounterReceipts, CounterSwap, CounterWriteResults,
     CounterWrites, SealedCounter,
 };
 use crate::announcement::Announcement;
 pub use crate::answer::Answer;
-use crate::answer_key::{AnswerKey, KeyDeposit, KeyShare};
-use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
+use crate::answer_key::{KeyDeposit, KeyShare};
+use crate::block::{Acceptance, CertifiedEvent, SignedResult};
 use crate::certificate::VoteRequest;
 use crate::certificate::advice::BlockLeaves;
 use crate::confirmation::Confirmation;
-use crate::entry::TransactionRecord;
 use crate::evidence::{BatchEvidence, Evidence};
 use crate::ids::MAX_AUDITOR_COUNT;
 use crate::maintenance::checkpoint::TotalsShare;
@@ -490,78 +492,6 @@ impl EvidenceRequest {
         let parts = heights.chunks(Self::MAX_HEIGHT_COUNT);
         parts.map(move |part| Self { request_id: 0, batch, index, heights: part.to_vec() })
     }
-}
-
-/// A request for consecutive blocks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Subscription {
-    /// The height that follows the subscriber's last block.
-    pub next_height: u64,
-    /// The subscriber does not need the blocks below this height.
-    pub skip_limit: u64,
-    /// Whether a gateway also needs the records of its member's batches.
-    pub include_records: bool,
-    /// Whether an auditor asks only for the blocks that concern it.
-    pub is_sparse: bool,
-}
-
-impl Subscription {
-    /// A subscriber replays a backlog of up to this many blocks even if it may skip them.
-    pub const MAX_REPLAY_COUNT: u64 = 100;
-
-    /// Returns the first height to send when the ledger is at `latest_height`.
-    pub fn get_start_height(&self, latest_height: u64) -> u64 {
-        let target_height = self.skip_limit.min(latest_height);
-        let is_far = target_height.saturating_sub(self.next_height) > Self::MAX_REPLAY_COUNT;
-        if is_far { target_height } else { self.next_height }
-    }
-}
-
-/// One block of a subscription.
-#[derive(Serialize, Deserialize)]
-pub struct FeedItem<'a> {
-    /// The block's height, so that a duplicate is dropped without decoding `result`.
-    pub height: u64,
-    /// [`Confirmation::omitted_count`].
-    pub omitted_count: u64,
-    /// The sender's latest height. It is a hint that nothing certifies.
-    pub latest_height: u64,
-    /// The stored form of the [`BlockResult`](crate::block::BlockResult).
-    #[serde(with = "serde_bytes")]
-    pub result: &'a [u8],
-    /// The beacon signature.
-    pub signature: BeaconSignature,
-    /// If requested, the records of each of the subscriber's batches in the block.
-    #[serde(deserialize_with = "deserialize_bounded::<MAX_RESULT_ITEM_COUNT, _, _>")]
-    pub records: Vec<Vec<TransactionRecord>>,
-}
-
-/// The shares of one batch for one auditor.
-#[derive(Serialize, Deserialize)]
-pub struct Deal<'a> {
-    /// The height of the block that ordered the batch.
-    pub height: u64,
-    /// The first position of the batch.
-    pub batch: u64,
-    /// The key with which the auditor encrypts its answers. A substitute has none.
-    pub answer_key: Option<AnswerKey>,
-    /// The bundles in which the auditor has a share, in ascending order.
-    #[serde(borrow)]
-    pub bundles: Vec<DealtBundle<'a>>,
-    /// The Merkle proof of the shares' commitments under the ordered commitment root.
-    pub commitment_siblings: Vec<Digest>,
-    /// The Merkle proof from which the holder computes the proof root.
-    pub proof_siblings: Vec<Digest>,
-}
-
-/// One auditor's shares of consecutive transactions that were proved together.
-#[derive(Serialize, Deserialize)]
-pub struct DealtBundle<'a> {
-    /// Each share's index in the batch and the public part of its payment, by ascending index.
-    pub transactions: Vec<(u16, PublicTerms)>,
-    /// The shares and the public part of the proofs.
-    #[serde(with = "serde_bytes")]
-    pub bytes: &'a [u8],
 }
 
 /// Encoded messages that wait to be sent. Any may be lost; the protocol retransmits.
