@@ -16,7 +16,7 @@ use crate::arrivals::Origin;
 use crate::batch::TrackedBatch;
 use crate::schedule::GROUP_LINGER_MS;
 use crate::shares::{BlockContext, Ordering};
-use crate::{Auditor, StoreCommand};
+use crate::{Auditor, StoreCommand, Timer};
 
 impl Auditor {
     pub(crate) fn apply_block(&mut self, now_ms: u64, followed: &FollowedBlock) {
@@ -30,7 +30,7 @@ impl Auditor {
         self.is_suspended = header.suspended.contains(&self.id);
         if self.is_suspended {
             // It returns to the draw as soon as the ledger nodes see it caught up.
-            self.heartbeat_due_ms = now_ms;
+            self.timers.set(Timer::Heartbeat, now_ms);
         }
         let (mut context, mut draws) =
             (None, LaneDraws::from_header(network, header, block.beacon()));

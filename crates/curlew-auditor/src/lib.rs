@@ -41,13 +41,14 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::StageTimes;
-use curlew_follower::{FIRST_HEIGHT, Follower, VoteRelay};
+use curlew_follower::{FIRST_HEIGHT, Follower, TICK_INTERVAL_MS, VoteRelay};
 use curlew_messages::answer_key::KeyInterpolator;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment_requests::SegmentReply;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
+use curlew_timers::TimerTable;
 
 use self::arrivals::Arrivals;
 use self::batch::{TrackedBatch, is_group_complete};
@@ -63,8 +64,6 @@ pub use self::store_writer::{
     StoreCommand, StoreCompletion, StoreRequest, StoreWriter, log_corruption,
 };
 
-/// How often retransmissions and the follower's timers are checked.
-const TICK_INTERVAL_MS: u64 = 100;
 /// Heartbeats end a suspension within this many `silence_timeout_ms`. One that lasts longer is for slowness or a
 /// penalty, which can take any time, and which a restart does not end.
 const READMISSION_TIMEOUT_FACTOR: u64 = 5;
@@ -86,6 +85,14 @@ pub struct AuditorStatistics {
     pub invalid_answer_counts: BTreeMap<AuditorId, u64>,
     /// The time that shares have spent in a holder's stages.
     pub stage_times: StageTimes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timer {
+    /// The next round of retransmissions.
+    Tick,
+    /// The next heartbeat to the ledger nodes.
+    Heartbeat,
 }
 
 /// The state machine.
@@ -111,8 +118,7 @@ pub struct Auditor {
     key_interpolator: KeyInterpolator,
     schedule: Schedule,
     vote_relay: VoteRelay,
-    tick_due_ms: u64,
-    heartbeat_due_ms: u64,
+    timers: TimerTable<Timer>,
     outbox: Outbox,
     store_commands: Vec<(u64, StoreCommand)>,
     maintenance: MaintenanceLink,
@@ -150,8 +156,7 @@ impl Auditor {
             key_interpolator: KeyInterpolator::default(),
             schedule: Schedule::default(),
             vote_relay: VoteRelay::default(),
-            tick_due_ms: 0,
-            heartbeat_due_ms: 0,
+            timers: [(Timer::Tick, 0), (Timer::Heartbeat, 0)].into_iter().collect(),
             outbox: Outbox::default(),
             store_commands: Vec::new(),
             maintenance: MaintenanceLink::default(),
@@ -331,8 +336,8 @@ impl Auditor {
         self.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms);
         let now = self.follower.get_now(now_ms);
-        if now_ms >= self.tick_due_ms {
-            self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
+        if self.timers.has_expired(Timer::Tick, now_ms) {
+            self.timers.set(Timer::Tick, now_ms + TICK_INTERVAL_MS);
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.start_retries(now);
             self.relay_stored_votes(now_ms);
@@ -382,13 +387,14 @@ impl Auditor {
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
         let is_idle = self.batches.is_empty() && self.follower.is_quiescent();
-        let tick_due_ms = if is_idle { u64::MAX } else { self.tick_due_ms };
         let due_times = [
+            self.timers.get(Timer::Tick).filter(|_| !is_idle),
+            self.timers.get(Timer::Heartbeat),
             self.schedule.get_due_time(),
             self.follower.poll_block_timeout(),
             self.delay_meter.wake_ms,
         ];
-        due_times.into_iter().flatten().fold(tick_due_ms.min(self.heartbeat_due_ms), u64::min)
+        due_times.into_iter().flatten().min().expect("the heartbeat timer is always set")
     }
 
     /// Removes and returns the frames to send.

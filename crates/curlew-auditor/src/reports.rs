@@ -10,18 +10,18 @@ use curlew_messages::message::Message;
 use curlew_messages::report::Report;
 use curlew_messages::{NodeId, codec};
 
-use crate::Auditor;
 use crate::schedule::DueReport;
+use crate::{Auditor, Timer};
 
 /// The most acknowledgements, and the most votes, in one report, so that it fits in an entry.
 const MAX_REPORT_ITEM_COUNT: usize = 512;
 
 impl Auditor {
     pub(crate) fn send_heartbeats(&mut self, now_ms: u64) {
-        if now_ms >= self.heartbeat_due_ms {
+        if self.timers.has_expired(Timer::Heartbeat, now_ms) {
             // With aligned clocks, one wake-up of a ledger node serves many auditors.
             let interval_ms = get_heartbeat_interval_ms(&self.network);
-            self.heartbeat_due_ms = (now_ms + 1).next_multiple_of(interval_ms);
+            self.timers.set(Timer::Heartbeat, (now_ms + 1).next_multiple_of(interval_ms));
             if self.is_disk_stalled(now_ms) {
                 return;
             }

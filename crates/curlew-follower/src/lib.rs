@@ -68,6 +68,9 @@ impl LoadedPolicy {
     }
 }
 
+/// How often the owner of a follower checks its timers and its own retransmissions.
+pub const TICK_INTERVAL_MS: u64 = 100;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Timer {
     /// The next replacement of a source.

@@ -35,6 +35,7 @@ mod verdict_durability;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_follower::TICK_INTERVAL_MS;
 use curlew_follower::pacing::Now;
 use curlew_follower::recency::ReadBarrier;
 use curlew_indexer::index::Index;
@@ -78,8 +79,6 @@ pub use self::submission::pipeline::MAX_PENDING_COUNT;
 pub use self::tags::{TaggedPayment, derive_id_tag};
 use self::verdict_durability::{DurabilityContext, VerdictDurability};
 
-/// How often retransmissions and the follower's timers are checked.
-const TICK_INTERVAL_MS: u64 = 100;
 /// The interval of periodic work while the ledger is [idle](Gateway::is_ledger_idle). It is a multiple of the other.
 pub const IDLE_TICK_INTERVAL_MS: u64 = 500;
 

@@ -12,6 +12,14 @@ impl<T> Default for TimerTable<T> {
     }
 }
 
+impl<T: Copy + Eq> FromIterator<(T, u64)> for TimerTable<T> {
+    fn from_iter<I: IntoIterator<Item = (T, u64)>>(deadlines_ms: I) -> Self {
+        let mut table = Self::default();
+        deadlines_ms.into_iter().for_each(|(timer, deadline_ms)| table.set(timer, deadline_ms));
+        table
+    }
+}
+
 impl<T: Copy + Eq> TimerTable<T> {
     /// Replaces the deadline of `timer`. `None` stops it.
     pub fn set(&mut self, timer: T, deadline_ms: impl Into<Option<u64>>) {

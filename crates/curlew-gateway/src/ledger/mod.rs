@@ -23,6 +23,9 @@ use self::catch_up::CatchUp;
 use self::sessions::{Ownership, ReplicaConfig, Session};
 use crate::error::GatewayError;
 
+/// How often a claim, a submission or a void is sent until the ledger orders it.
+pub(crate) const RESUBMISSION_INTERVAL_MS: u64 = 500;
+
 /// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
 const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
 /// With this many batches that lack their records, the gateway applies no further block.

@@ -12,9 +12,7 @@ use tracing::{error, info};
 
 use super::LedgerView;
 use crate::error::GatewayError;
-
-/// How often a claim is sent until the ledger orders it.
-const CLAIM_RETRY_INTERVAL_MS: u64 = 500;
+use crate::ledger::RESUBMISSION_INTERVAL_MS;
 
 /// Which of its member's processes a gateway is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,7 +142,7 @@ impl LedgerView {
         };
         let entry = EntryBody::ShardClaim(claim).sign(&self.network, keystore);
         self.follower.broadcast_entry(now_ms, &codec::encode(&entry), outbox);
-        self.ownership.claim_due_ms = now_ms + CLAIM_RETRY_INTERVAL_MS;
+        self.ownership.claim_due_ms = now_ms + RESUBMISSION_INTERVAL_MS;
         self.ownership.claim_start_ms.get_or_insert(now_ms);
     }
 

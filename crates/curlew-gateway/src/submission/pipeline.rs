@@ -26,7 +26,7 @@ use super::jobs::{CommitJob, Committed};
 use super::placeholders::create_tombstone;
 use super::voids::VOID_INTERVAL_MS;
 use crate::keys::GroupKeys;
-use crate::ledger::LedgerView;
+use crate::ledger::{LedgerView, RESUBMISSION_INTERVAL_MS};
 use crate::tags::TaggedPayment;
 
 /// The most undecided payments. It bounds the memory in a burst or a ledger stall, and the
@@ -34,8 +34,6 @@ use crate::tags::TaggedPayment;
 pub const MAX_PENDING_COUNT: usize = 49_152;
 /// How often a payment is ordered before a refusal is final.
 const MAX_ATTEMPT_COUNT: u8 = 3;
-/// How often a submission is sent until the ledger orders it.
-const RESUBMISSION_INTERVAL_MS: u64 = 500;
 /// A payment waits for its submission and then for a block. More submissions shorten the first wait,
 /// and each costs every ledger node a message and a signature check.
 const MAX_SUBMISSIONS_PER_BLOCK: u64 = 3;

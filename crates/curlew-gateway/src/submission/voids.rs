@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use curlew_messages::IndexSet;
 use curlew_messages::void::MAX_VOIDED_BATCH_COUNT;
 
+use crate::ledger::RESUBMISSION_INTERVAL_MS;
+
 /// The least time between two entries of voids, or of tombstones. Each costs every ledger node a signature check.
 pub(super) const VOID_INTERVAL_MS: u64 = 20;
-/// How long a sent void is not sent again.
-const RETRANSMISSION_INTERVAL_MS: u64 = 500;
 
 #[derive(Default)]
 pub(crate) struct VoidQueue {
@@ -25,7 +25,7 @@ impl VoidQueue {
     pub(crate) fn add_transaction(&mut self, now_ms: u64, batch: u64, index: usize) {
         if now_ms >= self.retransmission_due_ms {
             self.sent.clear();
-            self.retransmission_due_ms = now_ms + RETRANSMISSION_INTERVAL_MS;
+            self.retransmission_due_ms = now_ms + RESUBMISSION_INTERVAL_MS;
         }
         if !self.sent.get(&batch).is_some_and(|indices| indices.contains(index)) {
             self.unsent.entry(batch).or_default().insert(index);
