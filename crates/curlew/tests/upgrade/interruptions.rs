@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use curlew::cluster::{Node, Role};
 use curlew_crypto::Digest;
+use curlew_messages::ProtocolVersion;
+use curlew_node::membership::load_roster;
 use rustix::process::Signal;
 
 use crate::fixture::{check_accepted_advice, check_answer, check_payments, extract_cluster};
@@ -73,6 +75,23 @@ fn no_node_writes_before_a_quorum_of_ledger_nodes_is_upgraded() {
     let absent_names = ["f01-ledger", "f04-ledger", "f07-ledger", "f10-ledger"];
     check_waiting(&cluster, nodes.iter().filter(|node| !absent_names.contains(&&*node.name)));
     assert!(hash_data_files(&nodes) == digests);
+}
+
+#[test]
+fn upgraded_node_that_lost_its_owner_file_waits_for_no_ledger_node() {
+    let (cluster, _ports) = extract_cluster("idle");
+    cluster.run_command("cluster up").expect_success();
+    let local_cluster = cluster.open_cluster();
+    let gateway = &local_cluster.select_nodes(&["m01"]).unwrap()[0];
+    wait_until("the gateway stores a roster of this release", || {
+        let stored = load_roster(local_cluster.network(), &gateway.data_directory()).unwrap();
+        (stored.protocol_version() >= ProtocolVersion::FIRST_ROLLING).then_some(())
+    });
+    cluster.run_command("cluster down").expect_success();
+    let path = gateway.data_directory().join("owner");
+    fs::remove_file(&path).unwrap();
+    let _process = spawn_node(&cluster, gateway);
+    wait_until("the gateway claims its data", || path.exists().then_some(()));
 }
 
 #[test]
