@@ -145,3 +145,22 @@ impl Resharing {
         running.chain(&self.finished).find(|it| get_leavers(it).contains(&leaver))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::Services;
+    use crate::maintenance::version_tests::run_under_each_version;
+
+    #[test]
+    fn moved_row_lowers_the_stranded_count_only_under_version_3() {
+        let counts = run_under_each_version(|Services { resharing, .. }, context| {
+            let id = resharing.drain(context, vec![AuditorId(0)]);
+            resharing.campaigns.get_mut(&id).unwrap().status.stranded_count = 2;
+            resharing.stranded_rows.add_positions(id, &[1, 2]);
+            resharing.update_stranded_counts(context, &[PositionSet::from_ascending(&[1])]);
+            resharing.campaigns[&id].status.stranded_count
+        });
+        assert_eq!(counts, [2, 1, 2]);
+    }
+}

@@ -10,6 +10,7 @@ use super::super::campaign::MAX_PIECE_LENGTH;
 use super::super::task::ReshareDetails;
 use super::*;
 use crate::Ledger;
+use crate::maintenance::version_tests::run_under_each_version;
 
 /// The space for a post's lists of auditors and its envelope.
 const OVERHEAD_BYTES: usize = 56 << 10;
@@ -43,13 +44,9 @@ fn plan_job(
     plan_claims(network, claims, &[]).0
 }
 
-/// Plans a job of [`RANGE`] with `claims`, in which the auditors `corrupt` have reported corrupt rows.
-fn plan_claims(
-    network: &Network,
-    claims: Claims,
-    corrupt: &[AuditorId],
-) -> (Assignment, Option<Plan>) {
-    let planner = Planner {
+/// Returns the planner of a refresh without a limit from the window.
+fn create_planner(network: &Network) -> Planner {
+    Planner {
         expected: network.auditors().collect(),
         selector: Selector {
             max_holder_count: COMMITTEE_SIZE as u8,
@@ -65,7 +62,16 @@ fn plan_claims(
         max_row_count: usize::MAX,
         is_drain: false,
         repetition: DrainRepetition::default(),
-    };
+    }
+}
+
+/// Plans a job of [`RANGE`] with `claims`, in which the auditors `corrupt` have reported corrupt rows.
+fn plan_claims(
+    network: &Network,
+    claims: Claims,
+    corrupt: &[AuditorId],
+) -> (Assignment, Option<Plan>) {
+    let planner = create_planner(network);
     let bounds = ClaimBounds { has_unacknowledged_seats: false, liar_count: 2 };
     let faults = KnownFaults { suspects: &Suspects::default(), corrupt, bounds };
     let mut task = ReshareTask::new(RANGE, ReshareDetails::new(COMMITTEE_SIZE as u8));
@@ -146,4 +152,20 @@ fn plan_bounds_the_claims_of_corrupt_auditors_from_version_3_on() {
         let has_dropped_claim = plan.partial_claims.iter().any(|(_, claim)| claim.is_empty());
         assert_eq!(has_dropped_claim, expected, "version {}", network.protocol_version());
     }
+}
+
+#[test]
+fn drain_lists_its_stranded_rows_only_under_version_3() {
+    let positions = run_under_each_version(|_, context| {
+        let mut planner = Planner { is_drain: true, ..create_planner(context.network) };
+        planner.selector.avoided = vec![RECEIVER];
+        let mut claims: Claims =
+            planner.expected.iter().map(|&id| (id, PositionSet::default())).collect();
+        claims.insert(RECEIVER, PositionSet::from_ascending(&[1]));
+        let bounds = ClaimBounds { has_unacknowledged_seats: false, liar_count: 2 };
+        let faults = KnownFaults { suspects: &Suspects::default(), corrupt: &[], bounds };
+        let mut task = ReshareTask::new(1..2, ReshareDetails::new(COMMITTEE_SIZE as u8));
+        planner.create_plan(context, JobId(1), &mut task, claims, faults).0.stranded_positions
+    });
+    assert_eq!(positions, [vec![], vec![1], vec![]]);
 }
