@@ -69,7 +69,7 @@ It did not run those tests. No test is ignored, and no seed or time limit change
 | The tests of the adaptive leader timeout and of the own TLS record layer | the first | They left with their code, which was never released. |
 
 Two later changes were reviewed by reading, and keep every assertion. The test of a receiver's traffic repeats its runs unless they read the same roots of the segment tree. A deliberate divergence
-starts above a given height, so that a node does not diverge while it replays an earlier scenario. No test rolls back a node that has exited in such a replay.
+starts above a given height, so that a node does not diverge while it replays an earlier scenario. `upgrade/divergent-replay` has since added the rollback of a node that has exited in such a replay.
 
 ## Changes after 3c16ebf2
 

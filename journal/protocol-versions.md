@@ -38,6 +38,30 @@ then missed both inversions of 22 reads. `earlier_rules.rs` and three unit tests
 `checkpoint/inputs.rs`, `reaudit/mod.rs`, `reshare/deferral.rs`, `reshare/planning.rs`, `write_off/census.rs`, `write_off/mod.rs`, `may_repeat_unrecorded_loss` and `wall_clock.rs`. None was
 shown to be equivalent. Inversions under version 4 were not searched.
 
+A third search built one executable in which an environment variable forces one check to the value of version 2, or to that of version 4. It covered the reads of the table's
+rows that differ between versions, and the comparisons of a network's version. Each test first ran alone to record the checks that it reaches.
+
+| | checks | mutants | without a failing test | checks with neither mutant failing |
+| --- | --- | --- | --- | --- |
+| before; unit tests, recordings and simulations, up to 145 s for a mutant | 134 | 268 | 63 | 22 |
+| after; also some tests on processes | 131 | 262 | 4 | 0 |
+
+The 4 checks whose rows hold only under version 3 also got that value, for which two needed a new test. Most new tests run one step of a new ledger under each version, through `run_under_each_version`. None found a difference from the intended rule. Three reads had the same effect
+under every version and are deleted: two in `KeyEncodingStart`, where a compile-time assertion now stops a release with another encoding, and one that saved the copy of an empty map.
+
+| remaining mutant | why no test fails |
+| --- | --- |
+| `find_unmarked_openings` as under version 2 | By reading, it only scans earlier dates for a pass that version 4 never gives. |
+| `attest_time`, `run_proposal` and `resolve_subjects` as under version 4 | They differ only in the few blocks between the start of an upgraded network and its switch, which no test on processes can prolong. They were not run. |
+
+Comparisons of a position with a version's first position, and the versions of stored formats, were not searched.
+
+## Constants
+
+The replicated code has about 200 constants beside the table, of which about 50 are times. Moving the times would have passed the network into small functions such as `Window::record_job`, and
+left the counts and sizes, which fork the ledger just as well. A row was not protected either, since only a comment forbade a change.
+The test `constants` therefore compares the source text of each constant, and each row's values, with a list. It does not see a literal inside a function, and a renaming needs an edit of the list.
+
 ## What failed
 
 - The first fixture killed the gateways too. A copy of an advice log that was not closed is refused by design, so no advice could be tested.
@@ -46,7 +70,4 @@ shown to be equivalent. Inversions under version 4 were not searched.
   only the new tests had been run.
 - The genesis version is part of the network id, so version 4 changed every simulated draw, and two tests that depend on their seeds flipped.
 
-## Left
-
-About 30 of the ledger's timeouts are still constants, where the function has no access to the network. [Rolling upgrades](rolling-upgrades.md)
-added the digest of the state, and links between releases.
+[Rolling upgrades](rolling-upgrades.md) added the digest of the state, and links between releases.

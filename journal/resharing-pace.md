@@ -61,3 +61,28 @@ in two consecutive refreshes of a small history after a start. The three builds 
 
 The first change helps only a local cluster, whose auditors had 4 threads and heaps on one processor. The second saves about 7 µs anywhere. I had blamed the bytes
 for the main threads' time, but encryption was under 1% of the profile; scheduling and blocks were most of it.
+
+## An idle refresh against release 0.3.0
+
+[On 21 machines](where-the-time-goes.md#commit-510d02e2), an idle refresh moved 540,000 rows at only 34,500 a second. **I found no regression: on a quiet machine, this release moves 1.5 to 1.6 times the rows of 05534e60.
+The goal of twice is missed. Those of 60% of the CPU and of the bytes are met.**
+
+`benchmarks/reshare.sh EXECUTABLE 1400000 refresh:30:0 refresh:30:0` ran on 32 AMD EPYC cores, alternating between 05534e60 and 5a20d380. Both builds had 16 codegen units and no link-time optimization.
+The script had used the default keys of `bench`, which are 2 in 0.3.0; it now asks for 12. Each cell has the two refreshes of a run.
+
+| run | build | rows a second | CPU for a row, µs | bytes for a row | stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 95,232, 86,473 | 272, 284 | 9,598, 8,590 | 0, 1 |
+| 1 | now | 146,843, 141,945 | 136, 138 | 5,202, 4,636 | 0, 0 |
+| 2 | 0.3.0 | 34,670, 34,257 | 541, 524 | 9,728, 8,529 | 729, 700 |
+| 2 | now | 79,881, 64,570 | 194, 220 | 5,204, 4,646 | 184, 282 |
+| 3 | 0.3.0 | 40,090, 38,707 | 473, 465 | 9,689, 8,526 | 542, 501 |
+| 3 | now | 65,165, 71,641 | 218, 204 | 5,209, 4,645 | 254, 194 |
+
+In runs 2 and 3 the host withheld 30 to 57% of the processors' time, so only run 1 gives a ratio: 49 to 50% of the CPU, and 54% of the bytes.
+
+| suspect | finding |
+| --- | --- |
+| the pacing | By reading, it ends 5 s after the last ordered payment. The rates above exceed its 102,900 rows a second. |
+| flows | Directly after run 1, the current build refreshed 300,000 rows that no checkpoint had covered, at 20,000 a second; one run, without its stolen time. Such a row counts as 9 shares, so a job has a ninth of the rows. The history on the 21 machines was under a minute old, so I infer that this was the cause there. Only the rows since the last checkpoints have flows. |
+| the window | Not separated. It starts at 2 jobs and grows by at most one for each finished job, and this history has only 16 full jobs. Run 1 kept 20 of the 32 cores busy, against 25 to 26 for 0.3.0. All 32 would give 235,000 rows a second at this CPU; a longer history would show whether the window gets there. |

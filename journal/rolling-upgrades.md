@@ -55,6 +55,9 @@ Each defence was removed in turn:
 | it signs at once, and diverges at 4 of 12 nodes | those nodes certified up to height 35, while the others stayed at 16 |
 | it writes snapshots at once | `upgrade/divergent-state` fails: the ledger stays halted after the rollback |
 
+A release can also differ on a stored block. In `upgrade/divergent-replay`, 4 of 12 nodes exit during their replay, and the first rollback must complete the quorum through the next digest of the state.
+It passed without a change of the nodes. A snapshot after that block hides it from the replay, so the scenario repeats its trigger until the nodes exit.
+
 ## Left
 
 - A node of the previous release that was down at the switch learns of it only from a block that it can decode. Otherwise it stays not ready without naming the cause, and
