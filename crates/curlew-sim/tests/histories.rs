@@ -458,3 +458,21 @@ fn void_with_two_results_or_without_a_cause_is_detected() {
         assert_eq!(count_violations(OneFinality, events), expected_count, "case {index}");
     }
 }
+
+#[test]
+fn pending_entry_after_a_verdict_of_the_same_member_is_detected() {
+    let verdict = &create_acceptance(Outcome::PASS, Finality::Final);
+    let create_listing = |gateway: &str| {
+        let (position, verdicts) = (UNUSED_POSITION, Verdicts::from(None));
+        let transactions = vec![Transaction { position, verdicts, ..find_transaction() }];
+        let page = VerdictPage { transactions, next: position + 1 };
+        Event::Listing { gateway: gateway.into(), from: position, page }
+    };
+    // All processes of a member record under its name.
+    let (own_listing, other_listing) = (&create_listing("m01"), &create_listing("m02"));
+    for (events, expected_count) in
+        [([own_listing, verdict], 0), ([verdict, other_listing], 0), ([verdict, own_listing], 1)]
+    {
+        assert_eq!(count_violations(NoRegression, &events), expected_count);
+    }
+}
