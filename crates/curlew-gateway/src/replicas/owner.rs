@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::ReplicaId;
 use curlew_rules::TransactionKind;
@@ -112,7 +112,7 @@ impl ReplicaContext<'_> {
         let payments = payments.into_iter().map(|(it, session)| (vec![it.0], Some(session)));
         let parts = parts.into_iter().map(|(it, _)| it.0).collect();
         let mut updates = Vec::new();
-        for (group, session) in payments.chain([(parts, None)]) {
+        for (mut group, session) in payments.chain([(parts, None)]) {
             let mut is_lost_correction = false;
             for part in &group {
                 is_lost_correction |=
@@ -122,6 +122,9 @@ impl ReplicaContext<'_> {
             let refusals = &self.replicas.reported_refusals;
             let may_be_reported =
                 session.is_none_or(|it| refusals.may_be_reported(group[0].id_tag, it));
+            if !may_be_reported && let Some(position) = self.find_inherited_refusal(&group[0])? {
+                group[0].as_of = group[0].as_of.max(position + 1);
+            }
             let can_continue = |it: &CheckedPayment| {
                 !(it.follows_refusal && may_be_reported || it.state.is_rejection())
             };
@@ -142,6 +145,21 @@ impl ReplicaContext<'_> {
         }
         self.send_to_replica(coordinator, ReplicaMessage::Updates(updates));
         Ok(())
+    }
+
+    /// Returns the position of the latest attempt of `payment`, if it has lacked auditors and was still undecided
+    /// when this process gained the shard. Its owner would have made another.
+    fn find_inherited_refusal(&self, payment: &TaggedPayment) -> Result<Option<u64>, GatewayError> {
+        let Some(Attempt {
+            state: PaymentState::Refused(RefusalReason::TooFewAuditors),
+            ordering: Some((position, _)),
+            ..
+        }) = self.reader().find_attempt(payment)?
+        else {
+            return Ok(None);
+        };
+        let batch = self.ledger.index_writer.read_batch(position, |it| it.first_position)?;
+        Ok(self.replicas.reported_refusals.is_inherited(payment.id_tag, batch).then_some(position))
     }
 
     /// Sends `updates` to the coordinators of their payments.

@@ -2,6 +2,8 @@
 //!
 //! Until the ledger orders that attempt, the next owner of its shard has only the refusal. A refusal that it
 //! reports is final, so it may resume the attempt only before that, and only if no other owner came between.
+//!
+//! The same holds for an attempt that is refused after a handover. The former owner reports nothing then.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +21,9 @@ const MAX_TAG_COUNT: usize = 32_768;
 pub(super) struct ReportedRefusals {
     /// By shard, the latest session of another process that has owned it.
     foreign_sessions: BTreeMap<Shard, u64>,
-    /// The payments that this process has reported as refused since the claim of that session.
+    /// By owned shard, the batches that were undecided when this process gained it.
+    inherited_batches: BTreeMap<Shard, Vec<u64>>,
+    /// The payments that this process has reported as refused since that session's claim.
     id_tags: HashSet<Tag>,
 }
 
@@ -31,6 +35,20 @@ impl ReportedRefusals {
             self.foreign_sessions.extend(session.shards.iter().map(|it| (it, session.number)));
             self.id_tags.retain(|&id_tag| !session.shards.contains(Shard::from_id_tag(id_tag)));
         }
+        let (shards, batches) =
+            (ledger.get_owned_shards(), &ledger.index_writer.cursor.unclosed_batches);
+        self.inherited_batches.retain(|&shard, _| shards.contains(shard));
+        for shard in shards.iter() {
+            self.inherited_batches
+                .entry(shard)
+                .or_insert_with(|| batches.keys().copied().collect());
+        }
+    }
+
+    /// Whether the batch at `first_position` was undecided when this process gained the shard of `id_tag`.
+    pub(super) fn is_inherited(&self, id_tag: Tag, first_position: u64) -> bool {
+        let batches = self.inherited_batches.get(&Shard::from_id_tag(id_tag));
+        batches.is_some_and(|it| it.contains(&first_position))
     }
 
     /// Records that this process reports `state` for the payment with `id_tag`.

@@ -194,3 +194,69 @@ fn delayed_update_does_not_follow_the_verdict_of_a_repetition() {
     }
     assert_clean(simulation);
 }
+
+/// Has the first process hand its shards over during the first attempt of a payment, which is then refused.
+fn hand_over_failing_attempt(simulation: &mut Simulation, coordinator: NodeId) -> PaymentRecord {
+    let owner = REPLICAS[0];
+    let record = create_payment(simulation, owner, "a");
+    drop_deals(simulation);
+    submit_once(simulation, coordinator, &[&record]).unwrap();
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().len() == 1));
+    simulation.drain_gateway(owner);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| count_shards(it, owner) == 0));
+    assert!(!simulation.batches()[&1].is_closed);
+    record
+}
+
+#[test]
+fn attempt_that_is_refused_after_a_handover_is_followed_by_another() {
+    let mut simulation = start_replicas();
+    hand_over_failing_attempt(&mut simulation, REPLICAS[1]);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&1].is_closed));
+    deliver_all_frames(&mut simulation);
+    simulation.run_for(5000);
+    assert_eq!((simulation.batches().len(), count_accepted(&simulation)), (2, 1));
+}
+
+#[test]
+fn refusal_after_a_handover_is_final_once_a_lookup_has_shown_it() {
+    // The shard goes to the other process either at once, or through the coordinator.
+    for [coordinator, other] in [[REPLICAS[1], REPLICAS[2]], [REPLICAS[2], REPLICAS[1]]] {
+        let mut simulation = start_replicas();
+        let record = hand_over_failing_attempt(&mut simulation, coordinator);
+        let pause = simulation.begin_fault(Fault::Pause(coordinator));
+        simulation.run_for(6000);
+        deliver_all_frames(&mut simulation);
+        let result = look_up_record(&mut simulation, other, &record);
+        assert!(
+            matches!(result, Ok(Response::Found(Some(it))) if it.is_transient_refusal()),
+            "{result:?}"
+        );
+        simulation.end_fault(pause);
+        simulation.run_for(10_000);
+        assert_eq!(count_accepted(&simulation), 0);
+    }
+}
+
+/// The owner has made its last attempt, and has shown the refusal to another client.
+#[test]
+fn refusal_before_a_handover_is_final() {
+    let (mut simulation, [owner, coordinator, _]) = (start_replicas(), REPLICAS);
+    let record = create_payment(&simulation, owner, "a");
+    drop_deals(&mut simulation);
+    submit_once(&mut simulation, coordinator, &[&record]).unwrap();
+    simulation.set_frame_filter(move |sender, recipient, frame| match (sender, recipient) {
+        pair if pair == (owner, coordinator) => ReplicaFrame::decode(frame).unwrap().is_heartbeat(),
+        _ => !matches!(codec::decode(frame), Ok(Message::Deal(_))),
+    });
+    simulation.run_for(12_000);
+    let result = look_up_record(&mut simulation, owner, &record);
+    assert!(
+        matches!(result, Ok(Response::Found(Some(it))) if it.is_transient_refusal()),
+        "{result:?}"
+    );
+    deliver_all_frames(&mut simulation);
+    simulation.drain_gateway(owner);
+    simulation.run_for(10_000);
+    assert_eq!(count_accepted(&simulation), 0);
+}
