@@ -97,6 +97,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [The cost of a moved transaction](resharing-cost.md). **Superseded in part:** the messages; see [resharing-sums](resharing-sums.md).
 - [Seeded shares, and one check for a job](resharing-sums.md)
 - [The pace of resharing beside payments](resharing-pace.md)
+- [The CPU of a moved row, and a replacement checked on disk](resharing-volume.md)
 - [The committees of moved rows](placement.md)
 - [Omitted holders](omitted-holders.md)
 - [When a leaver retires, and what an aborted check moves](retirement.md)
