@@ -150,6 +150,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [One node for each role](one-node-per-role.md)
 - [The parts of the gateway](gateway-parts.md)
 - [A profile for the demo](build-profiles.md)
+- [A profile-guided build, and a list of 1,000,000 keys](profile-guided-build.md)
 - [What Curlew assumes of its libraries](dependency-contracts.md)
 - [The transport](transport.md)
 - [Host name lookups](host-names.md)
