@@ -26,8 +26,8 @@ use super::placeholders::create_placeholder;
 use crate::keys::GroupKeys;
 use crate::tags::TaggedPayment;
 
-/// The fewest payments that repay the wake-up of another thread.
-const MIN_PAYMENTS_PER_THREAD: usize = BUNDLE_SIZE;
+/// The fewest payments that repay the wake-up of another thread. See journal/serial-work.md.
+const MIN_PAYMENTS_PER_THREAD: usize = 16;
 
 /// CPU-bound work for [`Job::run`].
 pub enum Job {
@@ -220,9 +220,7 @@ impl DealJob {
         let prove = |Bundle { first_position, payments, committees }| {
             prove_bundle(payments, &challenge, first_position, &committees)
         };
-        // A second bundle that is not full does not count.
-        let chunk_length = if self.payments.len() < 2 * MIN_PAYMENTS_PER_THREAD { 2 } else { 1 };
-        let dealings = map_in_parallel(self.take_bundles(), chunk_length, prove);
+        let dealings = map_in_parallel(self.take_bundles(), 1, prove);
         self.encode_deals(dealings)
     }
 
