@@ -12,9 +12,9 @@ use crate::link::Link;
 
 /// A shorter queue is written at once, so that no small message waits for a burst.
 pub(crate) const MIN_BULK_QUEUE_BYTES: usize = 16 << 10;
-/// About half a millisecond of work, which dwarfs the cost of waking a thread.
-const MIN_BURST_BYTES: usize = 1 << 20;
-const THREAD_COUNT: usize = 2;
+/// The deals of 10 payments, about 0.4 ms of work. See journal/serial-work.md.
+const MIN_BURST_BYTES: usize = 256 << 10;
+const THREAD_COUNT: usize = 4;
 /// Bounds how long one fast link with a steady sender occupies a thread.
 const MAX_BATCH_COUNT: usize = 32;
 
