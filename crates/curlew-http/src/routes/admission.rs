@@ -15,8 +15,8 @@ use crate::messages::{Transaction, parse_messages};
 use crate::parsing::{MalformedPayment, RecordList, parse_payments};
 use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
 
-/// A larger body takes half a millisecond to validate, which would delay the runtime's other tasks.
-const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
+/// A larger body takes over half a millisecond to validate, which would delay the event loop. See journal/serial-work.md.
+const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
 
 /// The errors of items, by their index in the request.
 pub(super) type Rejections = BTreeMap<usize, ApiError>;
