@@ -33,6 +33,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Where the time goes](where-the-time-goes.md)
 - [Latency and cost at 12 keys](cost-at-12-keys.md)
 - [The tail at 20,000 payments a second](latency-tail.md)
+- [Serial work under load](serial-work.md)
 - [The auditors' CPU, and the costs that all roles share](shared-costs.md)
 - [Where a gateway's CPU goes at 12 keys](gateway-profile.md)
 - [Votes to notarize without a sync](deferred-notarize.md)
