@@ -52,3 +52,30 @@ every first attempt at a tag check then times out. Redundant campaigns still rep
 | A missing claim counted against every firm without one. | Excluded firms never claim, so they stayed excluded and a withholder kept its seats. | Only receivers count, and only while no seat is known to be missing. |
 | A retry left out a timed-out holder that resharing had just seated. | 13 resharings in a minute without an evaluation | A retry evaluates with it. |
 | A tie between a late member and its victim went to the lower identifier. | a checkpoint of 61 s with 8 firms | The one that also posted late loses. The old rule broke that tie by a hash. |
+
+## Exclusions that outlast a checkpoint
+
+At 20,000 payments/s with voidable members, one auditor with `wrong-job-messages` failed the first attempt of every checkpoint, and the checkpoints lagged by 63 to 66 s.
+That lag counts from the ordering: the void window of 15 s, a range of 5 s, and two checkpoints of up to 22 s. A voidable payment was thus covered 48 to 51 s after it became final.
+Another member's payment is final when it is accepted and waits just as long, so for it the bound failed by either count.
+
+The table had forgotten nothing. Seats are chosen from all its failures, but dealers only from those since `first_failure_index`, which each stored checkpoint reset on purpose:
+leaving out a dealer can require a repair, and a committee member can frame one in the degree check.
+
+`checkpoint::kept_exclusions` delays messages and posts until a checkpoint takes as long as on those machines. It is a calibrated model, with 2 payments a second.
+
+| case | longest time from a submission to its checkpoint |
+| --- | --- |
+| before, seed 0 | 63 s; every checkpoint had a failed attempt |
+| with the kept exclusion, seeds 0 to 4 | 50 to 56 s; only the first had one or two |
+| with it, and a liar that is first a silent member and then a false dealer, seed 0 | 63 s (K14) |
+
+| option | result |
+| --- | --- |
+| never reset the index | Not built. A framed dealer and one absent firm would require a repair of every row that both hold. |
+| reset it before the helpful exclusion is recorded again | Not built. Each checkpoint would renew the exclusion of an honest dealer. |
+| keep only a dealer that fails twice | Not built. Those two checkpoints already exceed the bound. |
+| keep the exclusion until an attempt fails or its failure expires | Chosen. It adds one index to the state and no timer. |
+
+The price: an honest dealer that was framed or late is left out for up to 10 minutes instead of one checkpoint. If a row then lacks holders, one attempt ends after its first scan, and the next includes that dealer.
+A liar whose exclusion requires a repair in every checkpoint is still not kept out.

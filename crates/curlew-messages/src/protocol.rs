@@ -208,6 +208,8 @@ define_protocol_config! {
     repairs_corruption_early: bool = false, V4 => true;
     /// A checkpoint's repair that goes on to exclude a firm has no backoff.
     retries_exclusions_at_once: bool = false, V4 => true;
+    /// Later checkpoints leave out the same dealers until an attempt fails, if that required no repair.
+    keeps_dealer_exclusions: bool = false, V4 => true;
 
     // Resharing.
 

@@ -303,7 +303,7 @@ impl Harness {
         condition(self)
     }
 
-    fn find_position(&self, index: usize) -> Option<u64> {
+    pub fn find_position(&self, index: usize) -> Option<u64> {
         match self.simulation.get_state(index)? {
             PaymentState::Accepted { position, .. } => Some(position),
             _ => None,

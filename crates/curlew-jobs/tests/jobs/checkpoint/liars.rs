@@ -270,6 +270,13 @@ fn mismatch_that_frames_honest_firms_costs_only_attempts() {
         falsify_total(&mut harness, None, |pair| (pair == [FirmId(2), FirmId(3)]).then_some(LIAR));
         assert!(!harness.evaluate_exposure());
         harness.run_checkpoint();
+        // A failed attempt ends the kept exclusion. The next mismatch must exclude the same firm first.
+        let mut failed_job = None;
+        harness.simulation.set_post_filter(move |post| {
+            post.body != PostBody::Checkpoint(CheckpointPost::Frozen)
+                || *failed_job.get_or_insert(post.job) != post.job
+        });
+        harness.run_checkpoint();
         harness
     };
     let has_no_seat = |harness: &Harness| {
@@ -281,7 +288,7 @@ fn mismatch_that_frames_honest_firms_costs_only_attempts() {
         network.get_firm(network.auditors().find(|&auditor| !attempt.is_participant(auditor))?)
     };
     let excluded_firms: Vec<_> = harness.list_attempts().iter().map(find_excluded_firm).collect();
-    let expected = [None, Some(0), Some(1), Some(4), None, Some(4)];
+    let expected = [None, Some(0), Some(1), Some(4), Some(4), Some(4), None, Some(4)];
     assert_eq!(excluded_firms, expected.map(|index| index.map(FirmId)));
 }
 

@@ -14,6 +14,7 @@ mod five_holders;
 mod forged_flows;
 mod forged_totals;
 mod harness;
+mod kept_exclusions;
 mod liars;
 mod lost_posts;
 mod lost_votes;

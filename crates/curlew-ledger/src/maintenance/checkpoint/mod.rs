@@ -98,6 +98,10 @@ pub(crate) struct Checkpoints {
     skipped: SkippedPositions,
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) totals_write_off_count: u64,
+    /// The failure that names the dealers whose exclusion let an earlier checkpoint complete without a
+    /// repair. It replaces `first_failure_index` until an attempt fails, and has no effect once it has expired.
+    #[serde(with = "curlew_messages::codec::since_v4")]
+    kept_failure_index: Option<u64>,
 }
 
 impl Default for Checkpoints {
@@ -118,6 +122,7 @@ impl Default for Checkpoints {
             held_totals: HeldTotals::default(),
             skipped: SkippedPositions::default(),
             totals_write_off_count: 0,
+            kept_failure_index: None,
         }
     }
 }
@@ -307,7 +312,7 @@ impl Checkpoints {
                 context,
                 job,
                 task.retry.attempt_count,
-                self.first_failure_index,
+                self.kept_failure_index.unwrap_or(self.first_failure_index),
                 start,
                 resharing,
             );
@@ -328,6 +333,7 @@ impl Checkpoints {
         let mut task = self.task.take().expect("a running attempt has a task");
         task.late_attempt_count += u32::from(attempt.has_late_member());
         let Attempt { draw_height, selection, excluded_dealers, .. } = attempt;
+        let kept_failure_index = self.kept_failure_index.take();
         let missing_holders = match outcome {
             Outcome::Stored { report, votes, missing } => {
                 let totals = self.store_totals(context, &task, resharing);
@@ -349,13 +355,20 @@ impl Checkpoints {
                     context.emit(MaintenanceEvent::TotalsHeld(self.held_totals.list_fixed()));
                 }
                 days.finish_plan(context, &task.plan);
-                // The three checkpoints of a day close exclude the same dealers.
-                if task.plan.tagged_totals.is_none() && task.plan.fixed_date.is_none() {
-                    // Their exclusion has helped, so they are tried first after the next failure.
-                    record_faulty_auditors(context, Role::Dealer, &excluded_dealers);
-                    self.first_failure_index = context.fault_table.failure_count();
+                if kept_failure_index.is_some() {
+                    // No new failure is recorded, or the exclusion of a framed dealer would never expire.
+                    self.kept_failure_index = kept_failure_index;
+                } else if task.plan.tagged_totals.is_none() && task.plan.fixed_date.is_none() {
+                    // The three checkpoints of a day close exclude the same dealers, so only the last resets them.
+                    self.reset_exclusions(context, &task, &excluded_dealers);
                 }
                 return;
+            }
+            // A kept exclusion can be that of a framed dealer, so it ends instead of causing a repair.
+            Outcome::MissingHolders(_) | Outcome::MissingRows
+                if kept_failure_index.is_some() && !excluded_dealers.is_empty() =>
+            {
+                None
             }
             Outcome::MissingHolders(missing_holders) => Some(missing_holders),
             Outcome::MissingRows => Some(MissingHolders { in_totals: true, in_flows: true }),
@@ -379,6 +392,18 @@ impl Checkpoints {
         // The delay of 1 ms releases the lock for one block.
         task.retry.due_ms += u64::from(task.retry.attempt_count >= EXCLUSIVE_ATTEMPT_COUNT);
         self.task = Some(task);
+    }
+
+    /// Ends the exclusions of the stored `task`. That of `dealers` has helped, so they are tried first after
+    /// the next failure. If it required no repair, it is kept until then.
+    fn reset_exclusions(&mut self, context: &mut Context<'_>, task: &Task, dealers: &[AuditorId]) {
+        let failure_index = context.fault_table.failure_count();
+        record_faulty_auditors(context, Role::Dealer, dealers);
+        self.first_failure_index = context.fault_table.failure_count();
+        let is_kept = context.network.protocol().keeps_dealer_exclusions
+            && task.recovery_count == 0
+            && failure_index < self.first_failure_index;
+        self.kept_failure_index = is_kept.then_some(failure_index);
     }
 
     /// Makes the totals of `task` the latest ones, and returns their rows.

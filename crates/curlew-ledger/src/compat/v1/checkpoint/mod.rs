@@ -57,6 +57,7 @@ impl From<Checkpoints> for super::Checkpoints {
             // The refused positions are unknown, so the unfolded range is checked by its row count.
             skipped: Default::default(),
             totals_write_off_count: 0,
+            kept_failure_index: None,
         }
     }
 }
