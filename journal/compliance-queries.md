@@ -31,3 +31,20 @@ and a node attests again only when that is more than 3 s from its clock. No rule
 
 `missing_statement` is a mark, read from the plan of the closing checkpoint. At first it added the two columns of marks to CSV, as
 other marks do. Four tests that compare the header failed, as a user's script would have, so now only tables and JSON show it.
+
+## Times of queries and advices
+
+The figures date from commits ab59f5dc and 2e048603: a development build with 7 auditors, 2 members and 200,000 stored payments, on a 32-core machine that was busy with other
+work. Each time is the worst of three runs of the whole command against one gateway. With 3 gateway processes for
+each member, and twice the other load, the compact advices took 6.2 s to verify in one run.
+
+| command | items | time, s | time for one item, s |
+| --- | --- | --- | --- |
+| `verdicts --member --date --failed` | 2,013 of 200,000 | 0.08 | |
+| `lookup` | 100,000 | 1.2 | 0.10 |
+| `certificate --from --to` | 1,000 | 5.1 | 0.08 |
+| `verify` | 1,000 | 1.8 | |
+| `advice create --all --compact` | 100,000 of 1.8 KB | 5.0 | 0.09 |
+| `advice verify`, compact | 100,000 | 3.5 | 0.09 |
+| `advice create --all` | 1,000 of 20 KB | 4.3 | |
+| `advice verify`, with certificates | 1,000 | 2.3 | |

@@ -6,7 +6,7 @@ d993dcc was tuned on one machine. With a round trip of 30 ms its p99 at 20,000/s
 100 ms on it could not carry that rate. A payment crossed the ledger twice, and pacing and flow control took distance
 for overload.
 
-All runs below are on the machines of [docs/performance.md](../docs/operations/performance.md#method), at 20,000/s and 30 ms unless
+All runs below are on the machines of [the published figures](#published-figures-at-2-keys), at 20,000/s and 30 ms unless
 stated. Figures are p50 / p99 in ms. The hosts withheld 0 to 64% of a machine's CPU time, differently in each run, so
 a single p99 says little and differences of under 30 ms in the p50 are noise.
 
@@ -142,3 +142,61 @@ slow, and neither is a holder suspended for it. No trace was taken of this run.
 
 A second run, on new hosts with 2 to 25% stolen, 8 gateway machines and the default release build, gave 244 / 418. The p99 of its first 130 single
 seconds ranged from 251 to 811 ms, and stayed under 310 for the last 47 of those.
+
+## Published figures at 2 keys
+
+These payments had 2 screening keys, and the gateways served a verdict before it was durable. The network has 60 auditors, 12 ledger nodes and 40 gateways as separate processes. Every check, `fsync` and TLS is on.
+Checkpoints run every 15 s. On separate machines the build is optimized, without link-time optimization and with the Byzantine
+behaviours compiled in, except in the first row.
+
+- **Separate machines:** each firm has a virtual machine of 8 cores, the gateways share 4 or 8, and the load generator has
+  one. The nodes are [deployed](../docs/operations/deployment.md), and `bench` has one `--config` for each member. Tunnels with 60,000-byte
+  packets add the round trip between parties, and TCP uses BBR. The hosts were shared; *stolen* is the range of the
+  CPU time that they withheld from the nodes' machines.
+- **One machine:** all processes share 32 AMD EPYC vCPUs and one disk, with a list of 100,000 keys.
+
+```sh
+curlew cluster up --cluster net
+curlew bench --cluster net --rate 20000 --duration 5     # warm-up
+curlew bench --cluster net --rate 20000 --duration 30 --timeline
+```
+
+[`bench`](../docs/reference/cli.md#bench) is open loop and skewed: the busiest member sends about a quarter of the
+payments. Latency runs from a payment's scheduled time to its verdict at the sender's gateway.
+*Listed* runs to its verdict in one gateway's listing of the whole network, which takes a further block.
+CPU is that of all processes. Each row is one run after a warm-up unless it says otherwise, and no run had a wrong
+verdict. Only the run at 400,000/s had payments that timed out.
+
+### Separate machines
+
+The load is 20,000/s and the round trip 30 ms, unless a row says otherwise.
+
+| run | commit | gateway machines | p50, ms | p99, ms | listed p99, ms | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 s, default release build, other hosts | a15f099 | 8 | 244 | 418 | 603 | 2 to 25% |
+| 300 s | a15f099 | 4 | 380 | 855 | 1,265 | 1 to 62% |
+| 15 to 20 s, 4 runs, 2 of them with CUBIC | 002a2ea | 4 | 254 to 272 | 334 to 689 | 448 to 1,057 | 0 to 53% |
+| 5/s for 15 s | a15f099 | 4 | 201 | 303 | 438 | 0 to 58% |
+| 4,000/s for 30 s, with 1,500-byte packets and 4 cores for each firm | c7e1ffd | 4 | 289 | 427 | 578 | 0 to 27% |
+| round trip 100 ms, 20 s | 9b0ba66 | 4 | 739 | 876 | 1,147 | 0 to 27% |
+| round trip 200 ms, 30 s, with replicas for the 3 busiest members | dda7622 | 8 | 1,286 | 1,679 | 2,298 | 0 to 23% |
+| three regions, 20 s | 9b0ba66 | 4 | 940 | 1,405 | 1,803 | 0 to 34% |
+
+Later runs with 1,500-byte packets, with up to 54% stolen, had a p99 of 435 to 680 ms. Release 0.1.0 has a p99 of 684 to 806 ms at 20,000/s.
+
+The regions have 5, 4 and 3 firms, and the members are in the first. The round trip is 10 ms within a region, 80 and 160 ms from
+the first to the others, and 200 ms between those.
+
+### Under faults
+
+The load is 20,000/s. The lying auditor is built with `--features byzantine`, and the file `behaviour` in its
+data directory holds `wrong-votes`.
+
+| fault | commit | p50, ms | p99, ms | listed p99, ms | stolen |
+| --- | --- | --- | --- | --- | --- |
+| a firm down and an auditor lying, 20 s | a15f099 | 273 | 386 | 519 | 0 to 29% |
+| the same, and another firm delayed by 400 ms | a15f099 | 282 | 511 | 746 | 0 to 42% |
+| 0.5% packet loss, 20 s | 9b0ba66 | 364 | 550 | 748 | 0 to 34% |
+
+The first two rows exclude the faults' first 3 or 4 seconds. When 2 firms were cut off for 11 s at commit dda7622, the first two seconds had a p99
+of 1,499 and 1,294 ms, and the next eight at most 449. [The promise check](promise-check.md#partitions-and-power-loss-at-peak-load) has power loss and gateway failover.

@@ -335,7 +335,7 @@ These results predate substitutes and witnessed acceptance, and do not cover `ve
 variants with a cheating member. They are from a release build at the default size. The machine has 32 AMD EPYC cores, and
 the data was on tmpfs. Three clusters and other work shared it, so the latencies are pessimistic; each
 row is one run. Latency runs from a payment's due time to its verdict at the sender. The gap is the
-longest time without any verdict. [Performance](../docs/operations/performance.md#under-faults) has the latency at 20,000/s
+longest time without any verdict. [The note on distance](distance.md#under-faults) has the latency at 20,000/s
 with a firm down and a liar.
 
 These groups ran at the default rate, and their durations add up to 19 minutes.

@@ -97,3 +97,39 @@ Once, on 8 cores, the joining auditor became a suspect in its first job, which m
 diagnostic for 10 minutes. My guess is that the drain started before all its connections were up.
 
 [resharing-sums.md](resharing-sums.md) continues this page at 12 keys.
+
+## Release 0.1.0 with 20 million transactions
+
+These figures are of release 0.1.0 at 2 keys, on 32 cores, except for the day close, which dates from commit 8bb8df9e. One cluster was filled to 20 million transactions, most of them at 60,000/s or more. It took 70 GB on all
+disks together while it still held the latest flows. Times of a replacement are the ledger's, from the
+start of the drain to its end.
+
+```sh
+curlew auditor replace f02-a1 --cluster net --wait
+curlew day close 2027-01-08 --cluster net
+curlew reaudit --rule sanctions --to 2000000 --wait --output csv --cluster net
+```
+
+| `auditor replace` | load | moved | time, s | moved a second | note |
+| --- | --- | --- | --- | --- | --- |
+| 20 million stored, flows dropped | none | 2,344,233 | 9.9 | 237,000 | the largest auditor took 202 MB |
+| 6.7 million stored | 20,000/s for 40 s | 785,497 | 23.2 | 33,800 | the payments had a p50 of 185 ms and a p99 of 904 ms; 1,310 ms in the worst second |
+
+| operation | size | time, s | note |
+| --- | --- | --- | --- |
+| `day close`, right after `submit` | 1 million payments on that date | 7.6 | includes the wait of 5 s for missing statements; the rest depends on the payments since the last checkpoint |
+| `reaudit`, `sanctions`, 100 added keys, gateways stopped | 2,000,000 | 28.2 | 71,000 a second, 376 µs of CPU each; 12% had been reshared |
+| `reaudit`, `counterparty_limit`, all limits halved | 400,000 | 28.3 | 14,100 a second, 1,880 µs each; the largest auditor took 262 MB |
+| `cluster up` of all 112 nodes | 20 million stored | 1.8 | |
+| `cluster start` of one auditor | 20 million stored | 0.3 | the largest auditor had taken 214 MB |
+| `holders` | 20 million stored | 0.6 | |
+| `certificate`, `verify` | | 0.2, 0.1 | |
+
+One month of an auditor's shares, 175 million, would thus have taken 12 minutes without load and 86 at 20,000/s.
+
+| command | input | time, s | peak memory of the command, MB |
+| --- | --- | --- | --- |
+| `generate` | 5,000,000 rows | 6.0 | 22 |
+| `submit --wait` | those rows | 93.0 | 312 |
+| `verdicts` | 5,000,000 verdicts | 6.9 | 61 |
+| `policy set` | 1,000,000 keys | 3.1 | 211 |

@@ -91,7 +91,7 @@ window is the next thing to add.
 
 ## Simulated and measured latency at commit 9b0ba66
 
-| load | round trip | simulated p50, ms | p50 on [separate machines](../docs/operations/performance.md), ms |
+| load | round trip | simulated p50, ms | p50 on [separate machines](distance.md#separate-machines), ms |
 | --- | --- | --- | --- |
 | 5/s | 30 ms | 199 | 201 |
 | 20,000/s | 30 ms | 230 | 282 |

@@ -55,3 +55,31 @@ interval when the processors are scarce.
 20 million transactions took 70 GB right after a fill at 70,000/s, against 38 GB after one at 38,000/s. The
 flows of two checkpoints, which now stay in whole intake files, explain up to 25 GB by arithmetic. I did not
 measure the size again after they were dropped.
+
+## Published figures at 2 keys
+
+These are medians of 3 runs of commit d83694d with a checkpoint every 30 s, on one machine without AVX-512 IFMA, alternating with
+release 0.1.0, whose medians are in brackets. Each run takes the rows in order on a new cluster, without a warm-up. The vCPUs
+waited for the host for at most 1.3% of the time, except for 5% in one run of 0.1.0.
+
+| offered load | audited a second | p50, ms | p99, ms | CPU per payment, µs | wire per payment, KB |
+| --- | --- | --- | --- | --- | --- |
+| `submit --wait --rate 20000`, 30 s | | 67 (165) | 117 (262) | | |
+| 20,000/s for 15 s | 19,921 (19,764) | 82 (176) | 137 (272) | 918 (808) | 25.4 (25.3) |
+| 60,000/s for 10 s | 54,142 (57,167) | 690 (567) | 3,047 (842) | 497 (384) | 25.8 (21.4) |
+
+One machine has less capacity than with 0.1.0. At 60,000/s the p99 ranged from 1,698 to 7,709 ms (796 to 2,619), and the ledger
+nodes took 131 µs of each payment's CPU (51).
+
+![Latency against load: p99 is 70 ms at 100/s, 128 ms at 20,000/s and 477 ms at 80,000/s](latency/latency.svg)
+
+Each point of [the data](latency/latency.csv) is 10 s on a fresh cluster of commit 9b0ba66, before its first checkpoint. That machine was faster than
+the table's, and had under 1% stolen time. With `curlew`, `jq` and `gnuplot` installed:
+
+```sh
+cd journal/latency && ./measure.sh > latency.csv && gnuplot plot.gnuplot
+```
+
+[The proof](../docs/internals/proof.md#cost) has its own costs. After 1 million payments and a day close, all data directories together took 3.6 GiB.
+With release 0.1.0, all nodes together wrote 170 MB/s at 20,000/s and 570 MB/s at 80,000/s.
+100 payments a second took about 5.6 cores. At 20,000/s and a round trip of 100 ms, the first seconds of a new cluster had a p99 of up to 5 s.

@@ -38,3 +38,18 @@ seconds had a p99 of 553 to 713. The run began with a step from 200,000/s; wheth
 On 129 machines (108 with 2 cores for the auditors) at dda7622 and 20,000/s, 60 auditors gave 269 / 382 with 23.2 cores in all nodes, and
 1,008 gave 295 / 443 with 32.2: 1.16 and 1.39 times. When a firm of 84 died 4 s into a run of 20 s, it gave 340 / 652. An idle
 auditor's profile was mostly wake-ups.
+
+## Published figures at 2 keys
+
+[The method](distance.md#published-figures-at-2-keys) is that of the latencies. Ledger nodes, auditors, gateways and generators (`bench --part`) have separate machines of 8 cores, with 2 auditors on each of theirs.
+The busy members have up to 16 [gateway processes](../docs/operations/gateway-replicas.md). The round trip is 30 ms.
+
+| offered load | commit | ledger, auditor and gateway machines | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 200,000/s for 15 s | 51bd433, with blocks of 70 ms | 12, 36, 24 | 350 | 523 |
+| 300,000/s for 12 s | the same | 12, 36, 24 | 390 | 614 |
+| 400,000/s for 120 s | a15f099 | 12, 48, 36 | 1,074 | over 8,000 |
+
+Commit 51bd433 has no [segments](../docs/operations/history.md). In the last run 46.7 of 48 million payments got their verdicts within the timeout of 8 s,
+which is about 384,000 a second, and the hosts stole up to 34%. The daily verdicts trailed by up to about 21 million payments. In all, the
+gateways sent 9.2 GB/s and the auditors received 9.6; a ledger node received 47 MB/s and sent 60.
