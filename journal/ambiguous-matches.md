@@ -12,7 +12,8 @@ which the failure is right, so neither may pass. [Earlier fixes](candidate-keys.
 | **A pure function of the payment and its policy, evaluated by whoever has the parties** | Chosen, and the only one built. No timer or state came. |
 
 **Design.** Both sides define what is *stated*, and everything else is a guess, so a new kind of reading is marked by default. A value states itself, its identifiers, a BIC
-that is a whole word, and a part that cannot be a person's name. An entry states the keys of its type, or those that all possible types share. A policy has each key's basis
+that is a whole word, and a part that cannot be a person's name. An entry states only the keys that discard and reinterpret nothing, or that a declared type or a checksum makes certain.
+A policy has each key's basis
 in 2 bits above its 61-bit fingerprint, so its size and the proofs are unchanged. A stored policy has zeros there, which mean `unclassified`, and keeps its digests.
 
 Only `unambiguous` claims certainty. An answer without the parties says `unclassified` on every failure, which reveals nothing. A repeated submission gets the
@@ -20,7 +21,7 @@ mark again, also at a replica or after a lost disk. It uses the gateway's latest
 
 One function replaced the two that `check` and `screen` had. That of `screen` parsed each matching line again as an organization's.
 
-**Results.** Plain lists of 3,000 bank names from `schwifty`, and of Faker's names in 10 locales, through `curlew screen`. Lines that are refused without a label had one.
+**Results**, under the first definition (see the wrong guesses), and not measured again. Plain lists of 3,000 bank names from `schwifty`, and of Faker's names in 10 locales, through `curlew screen`. Lines that are refused without a label had one.
 The old and the new build matched the same queries. These bound no rate of real payments.
 
 | list | queries | matches | warned before | `ambiguous` |
@@ -38,6 +39,8 @@ The one `unambiguous` of the last row is `Sezer, Erdogan` against `Sezer Erdoğa
 **Wrong guesses.**
 
 - The first version took every key of a whole value as stated. `Bengtsson, Åsa` then matched `Bengtsson AB` as `unambiguous`, because `ASA` is a legal form.
+- An entry first stated every key of its type. `TRADERS0001` then matched `TRADERS0002`, `Mrs Kestrelia` matched `Organization: Kestrelia GmbH`, and `Maria Lopez` matched
+  `Person: Maria Elena Garcia Lopez` as `unambiguous`. The list's builder now adds every key as guessed and marks the few stated ones afterwards, so it cannot change a key.
 - The earlier warning knew only a family name of one word, and missed `Garcia Lopez, Maria` against `Garcia Lopez S.L.`
 - Taking every candidate key for a guess would need no text, but marks `Havin Bank Limited, London` and `Beta Bank XEVLFRPP`.
 

@@ -52,11 +52,6 @@ static REMARK: LazyLock<Regex> = LazyLock::new(|| {
         .expect("valid pattern")
 });
 
-/// The start of a remark that continues no name: a label or a number.
-static NON_NAME_REMARK: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(&format!(r"^[,:]?\s+\(?(?:{REMARK_LABELS}\b|\S*\d)")).expect("valid pattern")
-});
-
 /// What may precede a name: an item number without a mark, or a private identifier.
 static LEADING_CODE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^(?:No\. ?|№ ?)?(\S*\d\S*) (.+)").expect("valid pattern"));
@@ -141,11 +136,6 @@ pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
         }
         _ => (EntryKind::Unknown, line),
     }
-}
-
-/// Whether `line` starts with `name`, and a label or a number shows that the name ends there.
-pub(super) fn is_whole_name(name: &str, line: &str) -> bool {
-    remove_item_mark(line).strip_prefix(name).is_some_and(|rest| NON_NAME_REMARK.is_match(rest))
 }
 
 pub(super) fn split_line(line: &str) -> LineValues {

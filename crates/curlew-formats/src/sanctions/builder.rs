@@ -4,17 +4,17 @@ use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, KeyBasis, ListedKey, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey,
-    derive_embedded_bic_key, expand_listed_identifier, expand_listed_name, expand_stated_name,
-    find_name_ambiguity, find_shortened_business_name, has_business_term, is_screened,
-    may_be_person,
+    derive_embedded_bic_key, expand_listed_identifier, expand_listed_name, find_name_ambiguity,
+    find_shortened_business_name, has_business_term, is_screened,
 };
 
-use super::annotations::{
-    LineValues, is_numbered_name, is_whole_name, is_word, split_line, split_type_label,
-};
+use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::labels::{NormalizedLine, normalize_label};
 use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
+use super::stated::{
+    derive_checksummed_key, derive_entry_keys, derive_line_keys, derive_whole_keys, parse_bic_line,
+};
 use super::typed::TYPED_FORM;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
@@ -79,56 +79,55 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: name.to_owned() });
-        self.add_reading(line, entry_index, name, KeyBasis::Stated);
+        let (start, mut stated_keys) = (self.index.len(), derive_line_keys(name));
+        stated_keys.extend(derive_whole_keys(whole_text));
+        self.add_reading(line, entry_index, name, &mut stated_keys);
         match normalized_line {
             // `customer:000017` may be an identifier as a whole.
             Some(NormalizedLine::Labeled(_)) if !whole_text.contains(char::is_whitespace) => {
-                self.add_keys(entry_index, &expand_listed_identifier(whole_text), KeyBasis::Stated);
+                self.add_keys(entry_index, &expand_listed_identifier(whole_text));
             }
             Some(NormalizedLine::Ambiguous(text)) => {
                 self.add_warning(format!(
                     "line {line}: has an unknown label, or a colon within its value, and is listed in \
                      both readings"
                 ));
-                self.add_reading(line, entry_index, &text, KeyBasis::Guessed);
+                self.add_reading(line, entry_index, &text, &mut stated_keys);
             }
             _ => {}
         }
+        self.mark_stated_keys(start, &stated_keys);
         self.check_length()
     }
 
-    /// Adds the keys of `labeled_text`, which is one reading of `line` and has `basis`, to the entry at
-    /// `entry_index`.
-    fn add_reading(&mut self, line: u64, entry_index: u32, labeled_text: &str, basis: KeyBasis) {
+    /// Adds the keys of `labeled_text`, which is one reading of `line`, to the entry at `entry_index`, and those
+    /// of its identifiers with a checksum to `stated_keys`.
+    fn add_reading(
+        &mut self,
+        line: u64,
+        entry_index: u32,
+        labeled_text: &str,
+        stated_keys: &mut Vec<ScreeningKey>,
+    ) {
         let (kind, text) = split_type_label(labeled_text);
         let LineValues { values, possible_values, leading_words, family_names, inverted_names } =
             split_line(text);
         if values[0] != text {
-            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text), basis);
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
         }
         let readings = [&possible_values, leading_words.as_slice()].concat().join(" and as ");
-        if !readings.is_empty() {
+        // `BIC: XBLKGB2L` as a whole has the syntax of another BIC.
+        let declared_bic = parse_bic_line(text);
+        if !readings.is_empty() && declared_bic.is_none() {
             self.add_warning(format!(
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
-        for name in &inverted_names {
-            let keys = expand_listed_name(name, EntryKind::Unknown);
-            self.add_name_keys(entry_index, &keys, &expand_stated_name(name, kind), basis);
-        }
-        for name in &leading_words {
-            self.add_keys(
-                entry_index,
-                &expand_listed_name(name, EntryKind::Unknown),
-                KeyBasis::Guessed,
-            );
+        for name in inverted_names.iter().chain(&leading_words) {
+            self.add_keys(entry_index, &expand_listed_name(name, EntryKind::Unknown));
         }
         for name in family_names {
-            self.add_keys(
-                entry_index,
-                &ScreeningKey::derive_for_listed_name(&name),
-                KeyBasis::Guessed,
-            );
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(&name));
         }
         // A value with a label, a dash or an identifier is followed by its name alone.
         let is_annotation = |word: &str| {
@@ -139,17 +138,16 @@ impl ListBuilder {
         };
         let mut shortened_name = None;
         for (index, value) in values.iter().chain(&possible_values).enumerate() {
-            let is_stated =
-                index < values.len() || !may_be_person(value) || is_whole_name(value, text);
-            let basis = if is_stated { basis } else { KeyBasis::Guessed };
+            stated_keys.extend(derive_checksummed_key(value));
             let is_written_as_name = is_name_with_bic_syntax(value, text);
             let mut is_standard = false;
             if index < values.len() || !is_family_name(value, text) {
-                let basis = if is_written_as_name { KeyBasis::Guessed } else { basis };
-                self.add_keys(entry_index, &expand_listed_identifier(value), basis);
+                self.add_keys(entry_index, &expand_listed_identifier(value));
                 if !is_written_as_name {
-                    self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice(), basis);
-                    is_standard = self.count_standard_identifier(entry_index, value);
+                    self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice());
+                    let identifier =
+                        declared_bic.as_ref().filter(|_| index >= values.len()).unwrap_or(value);
+                    is_standard = self.count_standard_identifier(entry_index, identifier);
                 }
             }
             // The words of `Li, Yi` and `Bo Yi Xu` are too short for `is_word`.
@@ -169,7 +167,7 @@ impl ListBuilder {
             }
             if is_name {
                 let keys = expand_line_name(value, kind);
-                self.add_name_keys(entry_index, &keys, &expand_stated_name(value, kind), basis);
+                self.add_keys(entry_index, &keys);
                 if !is_standard && index < values.len() {
                     self.count_ambiguity(entry_index, value, kind);
                 }
@@ -201,7 +199,8 @@ impl ListBuilder {
 
     /// Like [`Self::add_entry`], for an entry that has a name or an identifier.
     pub(super) fn add_values(&mut self, entry: Entry) -> Result<(), InputError> {
-        let Entry { reference, is_alias, kind, names, identifiers, warnings } = entry;
+        let (start, stated_keys) = (self.index.len(), derive_entry_keys(&entry));
+        let Entry { reference, is_alias, kind, names, identifiers, warnings, .. } = entry;
         for warning in warnings {
             self.add_warning(format!("entry {reference}: {warning}"));
         }
@@ -222,32 +221,19 @@ impl ListBuilder {
             self.count_ambiguity(entry_index, name, kind);
             keys.sort_unstable();
             keys.dedup();
-            match kind {
-                EntryKind::Unknown => {
-                    let stated_keys = expand_stated_name(name, kind);
-                    self.add_name_keys(entry_index, &keys, &stated_keys, KeyBasis::Stated);
-                }
-                _ => self.add_keys(entry_index, &keys, KeyBasis::Stated),
-            }
+            self.add_keys(entry_index, &keys);
         }
         for identifier in identifiers.iter().filter(|identifier| !is_short_number(identifier)) {
             let keys = expand_listed_identifier(identifier);
-            self.add_keys(entry_index, &keys, KeyBasis::Stated);
+            self.add_keys(entry_index, &keys);
             if !self.count_standard_identifier(entry_index, identifier) {
                 self.other_identifiers.extend(keys.first());
             }
-            self.add_keys(
-                entry_index,
-                derive_embedded_bic_key(identifier).as_slice(),
-                KeyBasis::Stated,
-            );
+            self.add_keys(entry_index, derive_embedded_bic_key(identifier).as_slice());
             // Publishers punctuate numbers that payments mostly write without punctuation.
-            self.add_keys(
-                entry_index,
-                &ScreeningKey::derive_for_listed_name(identifier),
-                KeyBasis::Stated,
-            );
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(identifier));
         }
+        self.mark_stated_keys(start, &stated_keys);
         self.check_length()
     }
 
@@ -299,22 +285,19 @@ impl ListBuilder {
         true
     }
 
-    fn add_keys(&mut self, entry_index: u32, keys: &[ScreeningKey], basis: KeyBasis) {
+    /// Adds `keys` as guessed.
+    fn add_keys(&mut self, entry_index: u32, keys: &[ScreeningKey]) {
+        let basis = KeyBasis::Guessed;
         self.index.extend(keys.iter().map(|&key| (ListedKey { key, basis }, entry_index)));
     }
 
-    /// Adds `keys`: those among `stated_keys` with `basis`, and the others as guessed.
-    fn add_name_keys(
-        &mut self,
-        entry_index: u32,
-        keys: &[ScreeningKey],
-        stated_keys: &[ScreeningKey],
-        basis: KeyBasis,
-    ) {
+    /// Marks the keys of `self.index[start..]` that are among `stated_keys`. It adds no key.
+    fn mark_stated_keys(&mut self, start: usize, stated_keys: &[ScreeningKey]) {
         let stated_keys = HashSet::<_>::from_iter(stated_keys);
-        for key in keys {
-            let basis = if stated_keys.contains(key) { basis } else { KeyBasis::Guessed };
-            self.add_keys(entry_index, &[*key], basis);
+        for (listed, _) in &mut self.index[start..] {
+            if stated_keys.contains(&listed.key) {
+                listed.basis = KeyBasis::Stated;
+            }
         }
     }
 

@@ -87,6 +87,16 @@ pub(super) fn is_number(word: &str) -> bool {
         && !DATE.is_match(word)
 }
 
+/// Returns each valid BIC in `text` that follows a label, with that label.
+pub(super) fn iter_labeled_bics(text: &str) -> impl Iterator<Item = (&str, String)> {
+    LABELED_BICS.captures_iter(text).flat_map(|captures| {
+        let (labeled_codes, [codes]) = captures.extract();
+        let label = &labeled_codes[..labeled_codes.len() - codes.len()];
+        let codes = BIC.find_iter(codes).map(|code| compact_identifier(code.as_str()));
+        codes.filter(|code| classify_identifier(code).is_some()).map(move |code| (label, code))
+    })
+}
+
 #[derive(Default)]
 pub(super) struct Entry {
     pub(super) reference: String,
@@ -96,6 +106,10 @@ pub(super) struct Entry {
     /// The primary name comes first.
     pub(super) names: Vec<String>,
     pub(super) identifiers: Vec<String>,
+    /// Those of `names` and `identifiers` that are a part or a reordering of a published value.
+    pub(super) guessed_values: Vec<String>,
+    /// Those of `identifiers` that have the label of a BIC.
+    pub(super) declared_bics: Vec<String>,
     pub(super) warnings: Vec<String>,
 }
 
@@ -118,7 +132,19 @@ impl Entry {
         }
         let parts =
             NAME_SEPARATOR.split(name).filter(|&part| part != name && is_distinctive_name(part));
-        self.names.extend(parts.map(|part| part.trim().to_owned()));
+        for part in parts.map(str::trim) {
+            self.names.push(part.to_owned());
+            self.guessed_values.push(part.to_owned());
+        }
+    }
+
+    /// Like [`Self::add_name_parts`], for a list that does not state which part is the family name.
+    pub(super) fn add_guessed_name_parts(&mut self, given_names: &[&str], family_name: &str) {
+        let start = self.names.len();
+        self.add_name_parts(given_names, family_name);
+        let prefix = format!("{family_name}, ");
+        let inverted_names = self.names[start..].iter().filter(|name| name.starts_with(&prefix));
+        self.guessed_values.extend(inverted_names.cloned());
     }
 
     /// Adds a name with its family name last and first. For an organization, one part is the whole
@@ -153,6 +179,13 @@ impl Entry {
             "swift/bic" | "swift bic" => Some((Scheme::Bic, "BIC")),
             _ => None,
         };
+        if ["swift", "bic"]
+            .iter()
+            .any(|term| lowercase_label.split(['/', ' ']).any(|it| it == *term))
+            && classify_identifier(&compact_identifier(value)) == Some(Scheme::Bic)
+        {
+            self.declared_bics.push(value.to_owned());
+        }
         if let Some((scheme, scheme_name)) = expected_scheme
             && classify_identifier(&compact_identifier(value)) != Some(scheme)
         {
@@ -176,7 +209,10 @@ impl Entry {
         }
         if scheme.is_none() {
             if let Some((number, _remark)) = value.split_once(" (") {
+                let (start, guessed_count) = (self.identifiers.len(), self.guessed_values.len());
                 self.add_identifier(number);
+                self.guessed_values.truncate(guessed_count);
+                self.guessed_values.extend_from_slice(&self.identifiers[start..]);
             }
             self.add_numbers(value);
         }
@@ -188,7 +224,9 @@ impl Entry {
             let digit_count = contact[0].bytes().filter(u8::is_ascii_digit).count();
             if contact.name("phone").is_none() || digit_count >= MIN_PHONE_DIGIT_COUNT {
                 // The trunk prefix is not dialled after a country code.
-                self.identifiers.push(contact[0].replace("(0)", ""));
+                let value = contact[0].replace("(0)", "");
+                self.guessed_values.extend((value != text.trim()).then(|| value.clone()));
+                self.identifiers.push(value);
             }
         }
     }
@@ -202,6 +240,7 @@ impl Entry {
         {
             if is_number(word) {
                 self.identifiers.push(word.to_owned());
+                self.guessed_values.extend((word != text.trim()).then(|| word.to_owned()));
             }
         }
         self.add_remarks(text);
@@ -209,9 +248,9 @@ impl Entry {
 
     /// Adds the labeled codes, and the LEIs, IBANs and IMO numbers with valid check digits, in prose.
     pub(super) fn add_remarks(&mut self, text: &str) {
-        for captures in LABELED_BICS.captures_iter(text) {
-            let codes = BIC.find_iter(&captures[1]).map(|code| compact_identifier(code.as_str()));
-            self.identifiers.extend(codes.filter(|code| classify_identifier(code).is_some()));
+        for (_, bic) in iter_labeled_bics(text) {
+            self.identifiers.push(bic.clone());
+            self.declared_bics.push(bic);
         }
         let codes = LABELED_CODE.captures_iter(text).map(|captures| captures.extract::<1>().1[0]);
         self.identifiers.extend(codes.filter(|code| !is_placeholder(code)).map(str::to_owned));

@@ -4,6 +4,8 @@ use std::fmt;
 
 use curlew_rules::{KeyBasis, ListedKey, SanctionsMatch, ScreeningKey, derive_party_keys};
 
+use super::stated::split_known_label;
+
 /// The layout of a sanctions file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ListFormat {
@@ -115,6 +117,8 @@ pub enum MatchAssumption {
     WholeName,
     /// An entry has a type or parts that its list does not state.
     EntryReading,
+    /// A part or another form of an entry that already has a label or a type is the whole entry.
+    EntryVariant,
 }
 
 impl fmt::Display for MatchAssumption {
@@ -127,6 +131,10 @@ impl fmt::Display for MatchAssumption {
             Self::EntryReading => {
                 "matches only if the entry has the type or the parts that were guessed for it; start \
                  its line with `Organization: ` or `Person: `, or use a typed list"
+            }
+            Self::EntryVariant => {
+                "matches only if the entry is also known by a part or another form of its text; if it \
+                 is another party, have it exempted"
             }
         })
     }
@@ -205,10 +213,17 @@ impl SanctionsList {
         if SanctionsMatch::classify_value(query, get_basis)? != SanctionsMatch::Ambiguous {
             return None;
         }
+        let has_untyped_entry = || {
+            let mut entries =
+                derive_party_keys(query).into_iter().flat_map(|key| self.get_entries(key));
+            entries
+                .any(|entry| entry.reference.is_empty() && split_known_label(&entry.name).is_none())
+        };
         let assume_stated = |key| get_basis(key).and(Some(KeyBasis::Stated));
         Some(match SanctionsMatch::classify_value(query, assume_stated)? {
             SanctionsMatch::Ambiguous => MatchAssumption::WholeName,
-            _ => MatchAssumption::EntryReading,
+            _ if has_untyped_entry() => MatchAssumption::EntryReading,
+            _ => MatchAssumption::EntryVariant,
         })
     }
 }

@@ -147,7 +147,7 @@ fn convert_target(
     if schema == "Person"
         && let Some((given_names, family_name)) = name.rsplit_once(' ')
     {
-        entry.add_name_parts(&[given_names], family_name);
+        entry.add_guessed_name_parts(&[given_names], family_name);
     }
     for value in
         split_nested_record(identifiers).map_err(|error| error.with_field("identifiers"))?

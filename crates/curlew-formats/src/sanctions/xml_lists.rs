@@ -133,7 +133,7 @@ fn convert_un_entry(element: &Element) -> Entry {
     let parts: Vec<&str> =
         parts.iter().map(|part| element.get_text(part)).filter(|part| !part.is_empty()).collect();
     if let Some((last_name, given_names)) = parts.split_last() {
-        entry.add_name_parts(given_names, last_name);
+        entry.add_guessed_name_parts(given_names, last_name);
     }
     element.visit_descendants(&mut |parent, descendant| match (
         parent.name.as_str(),

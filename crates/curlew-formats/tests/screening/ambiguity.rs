@@ -1,7 +1,7 @@
 //! A name has one reading where its input shows its type. Elsewhere it is refused, or has both readings, and a
 //! match by only one of them is marked.
 
-use curlew_formats::MatchAssumption::{EntryReading, WholeName};
+use curlew_formats::MatchAssumption::{EntryReading, EntryVariant, WholeName};
 use curlew_formats::SanctionsList;
 use curlew_rules::SanctionsMatch::{Ambiguous, Unambiguous, Unclassified};
 use curlew_rules::{KeyBasis, PaymentRecord, Policy, SanctionsMatch, SizeClass};
@@ -38,7 +38,7 @@ fn plain_line_of_a_bank_is_no_person() {
         for line in ["Person: {}", "2. individual: {}", "Person: {}, DOB 02 Jan 1970"] {
             let list = read_list(&line.replace("{}", name)).unwrap();
             assert_matches(&list, &format!("{name}|{shortened_name}"), "");
-            assert_eq!(list.find_assumption(shortened_name), None, "{name}");
+            assert_eq!(list.find_assumption(shortened_name), Some(EntryVariant), "{name}");
         }
     }
 }
@@ -112,7 +112,7 @@ fn untyped_line_without_a_business_term_matches_as_a_person_and_says_so() {
     assert_matches(&person, "Avocet Dunlin", "");
     assert_matches(&organization, "", "Avocet Dunlin");
     assert_matches(&read_list("Organization: Avocet Knot Dunlin").unwrap(), "", "Avocet Dunlin");
-    assert_eq!(person.find_assumption("Avocet Dunlin"), None);
+    assert_eq!(person.find_assumption("Avocet Dunlin"), Some(EntryVariant));
 
     let list = read_list("Avocet Knot Dunlin\nPlover, Ivo Karl\nStilt Snipe Ltd").unwrap();
     assert_matches(&list, "Avocet Dunlin|Ivo Plover", "");
@@ -120,7 +120,7 @@ fn untyped_line_without_a_business_term_matches_as_a_person_and_says_so() {
     for (query, expected) in [
         ("Avocet Dunlin", Some(EntryReading)),
         ("Avocet Knot Dunlin", None),
-        ("Ivo Plover", None),
+        ("Ivo Plover", Some(EntryReading)),
         ("Nobody Listed", None),
     ] {
         assert_eq!(list.find_assumption(query), expected, "{query}");
@@ -182,27 +182,33 @@ fn undeclared_family_name_matches_a_company_and_says_so() {
             assert_eq!(list.find_assumption(query), Some(WholeName), "{query}");
         }
         assert_matches(&list, "", "Maria del Carmen Castillo|Qusai Castillo");
-        for query in ["Castillo, S.A.", "Castillo S.A., Maria", "Castillo"] {
+        for query in ["Castillo, S.A.", "Castillo S.A., Maria"] {
             assert_matches(&list, query, "");
             assert_eq!(list.find_assumption(query), None, "{query}");
         }
+        assert_classes(&list, "Castillo", "");
         assert_ne!(list.find_assumption("Castillo, Ivo"), Some(WholeName));
     }
 }
 
 /// Returns the class of a payment to `names` under the decoded policy of `list`.
-fn classify_payment(list: &SanctionsList, names: &[&str]) -> Option<SanctionsMatch> {
-    let policy = Policy::from_listed_keys(2, [], list.iter_listed_keys().collect(), SizeClass::Two);
-    create_payment(names).classify_match(&Policy::decode(&policy.unwrap().encode()).unwrap())
+pub(crate) fn classify_payment(list: &SanctionsList, names: &[&str]) -> Option<SanctionsMatch> {
+    create_payment(names).classify_match(&create_policy(list))
 }
 
-fn create_payment(names: &[&str]) -> PaymentRecord {
+pub(crate) fn create_policy(list: &SanctionsList) -> Policy {
+    let policy = Policy::from_listed_keys(2, [], list.iter_listed_keys().collect(), SizeClass::Two);
+    Policy::decode(&policy.unwrap().encode()).unwrap()
+}
+
+pub(crate) fn create_payment(names: &[&str]) -> PaymentRecord {
     let other_names = names.iter().map(|&name| name.to_owned()).collect();
     PaymentRecord { other_names, ..read_message("Nobody Listed", "") }
 }
 
 /// Asserts that all names match, that only `ambiguous_names` are marked, and that `screen` agrees.
-fn assert_classes(list: &SanctionsList, ambiguous_names: &str, unambiguous_names: &str) {
+#[track_caller]
+pub(crate) fn assert_classes(list: &SanctionsList, ambiguous_names: &str, unambiguous_names: &str) {
     for (names, expected) in [(ambiguous_names, Ambiguous), (unambiguous_names, Unambiguous)] {
         for name in names.split_terminator('|') {
             assert_matches(list, name, "");
@@ -223,12 +229,20 @@ fn match_with_a_guessed_type_of_an_entry_is_marked() {
         exact_names,
     );
     let list = read_list("Organization: Sparkasse Knot Dunlin").unwrap();
-    assert_classes(&list, "", &format!("{exact_names}|Sparkasse Knot Dunlin AG"));
+    assert_classes(&list, "Sparkasse Knot Dunlin AG", exact_names);
     assert_eq!(classify_payment(&list, &["Sparkasse Dunlin"]), None);
     let list = read_list("Person: Avocet Knot Dunlin").unwrap();
-    assert_classes(&list, "Avocet Knot|Avocet Knot Dunlin AG", "Avocet Dunlin|Dunlin, Avocet K.");
+    assert_classes(
+        &list,
+        "Avocet Knot|Avocet Knot Dunlin AG|Avocet Dunlin|Dunlin, Avocet K.",
+        "Avocet Knot Dunlin",
+    );
     let list = read_ofac_entries(&[("Individual", "DUNLIN", "<firstName>Avocet Knot</firstName>")]);
-    assert_classes(&list, "", "Avocet Dunlin|Dunlin, Avocet|Mr Avocet Knot Dunlin");
+    assert_classes(
+        &list,
+        "Avocet Dunlin|Dunlin, Avocet",
+        "Avocet Knot Dunlin|Mr Avocet Knot Dunlin",
+    );
 }
 
 #[test]
@@ -236,12 +250,12 @@ fn match_with_a_guessed_part_of_a_line_is_marked() {
     for (line, ambiguous_names, unambiguous_names) in [
         ("Exampleflot, Qusaimah", "Exampleflot", "Exampleflot Qusaimah"),
         ("Person: Bosch, Juan", "Bosch", "Juan Bosch"),
-        ("Plover, Ivo", "Plover", "Ivo Plover|Plover, Ivo"),
-        ("Garcia Lopez, Maria, DOB 02 Jan 1970", "Garcia Lopez", "Maria Garcia Lopez"),
-        ("Ivo Plover, DOB 02 Jan 1970", "", "Ivo Plover"),
-        ("Havin Bank Limited, London", "", "Havin Bank Limited|Havin Bank Ltd"),
-        ("Stilt Ltd aka Snipe Ltd", "", "Stilt Ltd|Snipe Ltd"),
-        ("SHRKGB2L Stilt Savings Bank", "", "SHRKGB2LXXX|Stilt Savings Bank"),
+        ("Plover, Ivo", "Plover|Ivo Plover", "Plover, Ivo"),
+        ("Garcia Lopez, Maria, DOB 02 Jan 1970", "Garcia Lopez|Maria Garcia Lopez", ""),
+        ("Ivo Plover, DOB 02 Jan 1970", "Ivo Plover", ""),
+        ("Havin Bank Limited, London", "Havin Bank Limited|Havin Bank Ltd", ""),
+        ("Stilt Ltd aka Snipe Ltd", "Stilt Ltd|Snipe Ltd", ""),
+        ("SHRKGB2L Stilt Savings Bank", "SHRKGB2LXXX|Stilt Savings Bank", ""),
     ] {
         assert_classes(&read_list(line).unwrap(), ambiguous_names, unambiguous_names);
     }
@@ -253,14 +267,14 @@ fn match_of_a_guessed_part_of_a_value_is_marked() {
     for (line, ambiguous_names, unambiguous_names) in [
         (
             "Castillo S.A.",
-            "Castillo, Maria del Carmen|Castillo, Maria|CASTILLO/MARIA|Castillo, Qusai",
-            "Castillo|Castillo SA|Castillo, S.A.|Castillo S.A., Maria",
+            "Castillo, Maria del Carmen|Castillo, Maria|CASTILLO/MARIA|Castillo, Qusai|Castillo",
+            "Castillo SA|Castillo, S.A.|Castillo S.A., Maria",
         ),
-        ("Bengtsson AB", "Bengtsson, Åsa|Åsa Bengtsson", "Bengtsson AB|Bengtsson Ltd"),
+        ("Bengtsson AB", "Bengtsson, Åsa|Åsa Bengtsson|Bengtsson Ltd", "Bengtsson AB"),
         ("Garcia Lopez S.L.", "Garcia Lopez, Maria|Garcia Lopez - Maria", "Garcia Lopez SL"),
-        ("Havin Bank Limited", "", "Havin Bank Limited, London|London, Havin Bank Ltd"),
-        ("XEVLFRPP", "Alexevlfrppa", "XEVLFRPP-KST|Beta Bank XEVLFRPP"),
-        ("DE89370400440532013000", "", "DE89370400440532013000EUR"),
+        ("Havin Bank Limited", "London, Havin Bank Ltd", "Havin Bank Limited, London"),
+        ("XEVLFRPP", "Alexevlfrppa|XEVLFRPP-KST|Beta Bank XEVLFRPP", "XEVLFRPP"),
+        ("CH9300762011623852957", "", "CH9300762011623852957EUR"),
     ] {
         assert_classes(&read_list(line).unwrap(), ambiguous_names, unambiguous_names);
     }

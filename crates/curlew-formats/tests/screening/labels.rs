@@ -2,6 +2,8 @@
 
 use curlew_formats::read_exemptions;
 
+use curlew_formats::MatchAssumption;
+
 use crate::common::{assert_error, write_file};
 use crate::{assert_matches, read_list};
 
@@ -31,7 +33,10 @@ fn type_label_declares_its_type_in_every_spelling() {
             for label in ["Person", "INDIVIDUAL"] {
                 let list = read_line(label).unwrap();
                 assert_matches(&list, "Deutsche Snipe Bank|Deutsche Bank", "");
-                assert_eq!(list.find_assumption("Deutsche Bank"), None);
+                assert_eq!(
+                    list.find_assumption("Deutsche Bank"),
+                    Some(MatchAssumption::EntryVariant)
+                );
             }
             assert_error(read_line("Name"), "is ambiguous");
         }

@@ -9,6 +9,7 @@ mod labels;
 mod mixed_text;
 mod name_parts;
 mod readings;
+mod stated_keys;
 
 use common::{assert_error, write_file};
 use curlew_formats::{
