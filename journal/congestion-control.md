@@ -69,21 +69,26 @@ so every figure is a lower bound. Each figure is one run, the link's bytes inclu
 At a load of 214 the first version used 77% of 20 Mbit/s and 47% of 100. Other members' verdicts then took 1 s too, and the controller
 takes that delay for a queue.
 
-## The link's share at commit 5a20d380
+## The link's share on processes
 
 One `curlew submit --wait` at size class 12, with 10 firms and 400,000 listed identifiers, in a network namespace. `tc htb` limits all that the gateway sends to other nodes,
 with an MTU of 1,500, a queue of about 100 ms and no added delay. The share is the link's bytes over its capacity for the command's whole run, start and last verdict included.
-Each row has 3 runs. Every payment passed, and no attempt was refused.
+Each row has 3 runs, at commit 5a20d380, or at 1cec3391 for 1,000 Mbit/s. Every payment passed, and no attempt was refused.
 
 | uplink, Mbit/s | payments | time, s | share of the link | KB a payment | packets dropped | load on 32 cores |
 | --- | --- | --- | --- | --- | --- | --- |
 | 20 | 3,000 | 35.0 to 35.5 | 98.8 to 99.2% | 28.9 to 29.4 | 0.8 to 1.2% | 32 to 88 |
 | 100 | 15,000 | 32.0 to 32.5 | 97.0 to 97.5% | 25.9 to 26.4 | 0.1 to 0.2% | 39 to 98 |
+| 1,000 | 100,000 | 29.8 to 30.1 | **70.1 to 70.7%** | 26.1 to 26.6 | 0% | 5 to 9, otherwise idle |
 
 A busy link could be one of retransmissions. Counting only the lowest 25.9 KB for each payment, the share at 20 Mbit/s is still 87%.
 
-With 4 of 10 ledger nodes paused for 15 s, from 10 s after the start, the same files took 49.7 to 50.1 s and 47.0 to 47.7 s in 3 runs each. So the stall costs its own
+With 4 of 10 ledger nodes paused for 15 s, from 10 s after the start, the same files took 49.7 to 50.1 s, 47.0 to 47.7 s and 45.3 to 45.6 s in 3 runs each. So the stall costs its own
 length, and again no attempt was refused.
+
+**The goal of 80% is missed at 1,000 Mbit/s, and the cause is not found.** The rate stays near 3,400 payments a second with no dropped packet, so the link is not the limit.
+Two runs at loads of 50 and 77 gave 68% and 60%. Not separated: the window, the gateway's one thread, the client's limit on payments in flight, and the kernel's cost of
+shaping 1,500-byte packets on one loopback device. The next step is the same run with a rate of 10,000 Mbit/s. The 96% above had longer proofs and a list of 100,000 keys.
 
 ## State
 
