@@ -11,8 +11,8 @@ which the failure is right, so neither may pass. [Earlier fixes](candidate-keys.
 | A second, derived key in the list for each guessed one | It needs no new encoding, but enlarges the buckets and so every share. |
 | **A pure function of the payment and its policy, evaluated by whoever has the parties** | Chosen, and the only one built. No timer or state came. |
 
-**Design.** Both sides define what is *stated*, and everything else is a guess, so a new kind of reading is marked by default. A value states itself, its identifiers, a BIC
-that is a whole word, and a part that cannot be a person's name. An entry states only the keys that discard and reinterpret nothing, or that a declared type or a checksum makes certain.
+**Design.** Both sides define what is *stated*, and everything else is a guess, so a new kind of reading is marked by default. A value or an entry
+states only the keys that discard and reinterpret nothing, or that a declared type or a checksum makes certain.
 A policy has each key's basis
 in 2 bits above its 61-bit fingerprint, so its size and the proofs are unchanged. A stored policy has zeros there, which mean `unclassified`, and keeps its digests.
 
@@ -42,6 +42,6 @@ The one `unambiguous` of the last row is `Sezer, Erdogan` against `Sezer Erdoğa
 - An entry first stated every key of its type. `TRADERS0001` then matched `TRADERS0002`, `Mrs Kestrelia` matched `Organization: Kestrelia GmbH`, and `Maria Lopez` matched
   `Person: Maria Elena Garcia Lopez` as `unambiguous`. The list's builder now adds every key as guessed and marks the few stated ones afterwards, so it cannot change a key.
 - The earlier warning knew only a family name of one word, and missed `Garcia Lopez, Maria` against `Garcia Lopez S.L.`
-- Taking every candidate key for a guess would need no text, but marks `Havin Bank Limited, London` and `Beta Bank XEVLFRPP`.
+- A value first stated its reduced name and any BIC that is a word, to keep `Havin Bank Limited, London` and `Beta Bank XEVLFRPP` certain. That also made `M/V Juan Plover` the listed person.
 
 **Cost.** Validation looks each key up in the list once more, and classifies only a payment that fails. That was not timed.

@@ -64,10 +64,10 @@ pub use statement_record::StatementRecord;
 pub use uetr::{UNKNOWN_NUMBER_SUFFIX, format_uetr_id, is_uetr_id};
 pub use variants::{
     EntryKind, MAX_IBAN_WORD_COUNT, NameAmbiguity, PartyKeys, contains_iban,
-    derive_embedded_bic_key, derive_party_keys, expand_exemption, expand_listed_identifier,
-    expand_listed_name, expand_stated_name, find_name_ambiguity, find_shortened_business_name,
-    format_person_name, has_business_term, has_valid_check_digits, is_common_word,
-    is_distinctive_name, is_identifier_label, is_incomplete_name, is_initial, is_institution,
-    is_patronymic, is_rounded_number, list_address_identifiers, list_address_words,
-    list_leading_names, may_be_person, parse_given_names,
+    derive_embedded_bic_key, derive_party_keys, derive_whole_keys, expand_exemption,
+    expand_listed_identifier, expand_listed_name, find_name_ambiguity,
+    find_shortened_business_name, format_person_name, has_business_term, has_valid_check_digits,
+    is_common_word, is_distinctive_name, is_identifier_label, is_incomplete_name, is_initial,
+    is_institution, is_patronymic, is_rounded_number, list_address_identifiers, list_address_words,
+    list_declared_bics, list_leading_names, may_be_person, parse_given_names,
 };

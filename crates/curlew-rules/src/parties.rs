@@ -9,7 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::normalization::has_byte;
 use crate::record::{check_id_padding, check_length};
-use crate::variants::{Rank, ValueKeys, derive_address_word_keys, derive_stated_address_word_keys};
+use crate::variants::{
+    Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys, derive_party_keys,
+    derive_stated_agent_keys, derive_stated_keys,
+};
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
     PaymentFault, PaymentRecord, Policy, SanctionsMatch, ScreeningKey, is_rounded_number,
@@ -260,10 +263,20 @@ impl PaymentRecord {
     /// of a list has its index, as in `other_names[1]`.
     pub fn list_matches(&self, policy: &Policy) -> Vec<(String, SanctionsMatch)> {
         let get_basis = |key| policy.get_basis(key);
-        let values = (self.iter_screened_values())
-            .map(|(field, _, text)| (field, SanctionsMatch::classify_value(text, get_basis)));
+        let values = self.iter_screened_values().map(|(field, _, text)| {
+            let list_stated_keys = || match field {
+                "debtor_agent" | "creditor_agent" => derive_stated_agent_keys(text),
+                // An address is no party, and the value may be only one word of its line.
+                "address_lines" => derive_certain_identifier_keys(text),
+                _ => derive_stated_keys(text),
+            };
+            (
+                field,
+                SanctionsMatch::classify_keys(derive_party_keys(text), list_stated_keys, get_basis),
+            )
+        });
         let words = self.address_words.iter().map(|word| {
-            let list_stated_keys = || derive_stated_address_word_keys(word);
+            let list_stated_keys = || derive_certain_identifier_keys(word);
             let keys = derive_address_word_keys(word);
             ("address_words", SanctionsMatch::classify_keys(keys, list_stated_keys, get_basis))
         });

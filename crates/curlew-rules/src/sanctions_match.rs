@@ -1,7 +1,8 @@
 //! Whether a match with a sanctions list rests on a guess.
 //!
 //! Screening keeps every reading of a value and of an entry, so that no listed party passes. A reading is
-//! *stated* if its input determines it, and *guessed* otherwise.
+//! *stated* if it discards and reinterprets no part of its text, or if a declared type or a checksum makes it
+//! certain, and *guessed* otherwise.
 
 use serde::{Deserialize, Serialize};
 
@@ -67,14 +68,15 @@ impl SanctionsMatch {
         Self::classify_keys(derive_party_keys(text), || derive_stated_keys(text), get_basis)
     }
 
-    /// `list_stated_keys` returns those of `keys` that need no guess.
+    /// `list_stated_keys` returns keys that need no guess. Only those among `keys` count.
     pub(crate) fn classify_keys(
         keys: Vec<ScreeningKey>,
         list_stated_keys: impl FnOnce() -> Vec<ScreeningKey>,
         get_basis: impl Fn(ScreeningKey) -> Option<KeyBasis>,
     ) -> Option<Self> {
-        keys.into_iter().find_map(&get_basis)?;
-        Some(match list_stated_keys().into_iter().filter_map(get_basis).min() {
+        keys.iter().copied().find_map(&get_basis)?;
+        let stated_keys = list_stated_keys().into_iter().filter(|key| keys.contains(key));
+        Some(match stated_keys.filter_map(get_basis).min() {
             Some(KeyBasis::Stated) => Self::Unambiguous,
             Some(KeyBasis::Unclassified) => Self::Unclassified,
             Some(KeyBasis::Guessed) | None => Self::Ambiguous,

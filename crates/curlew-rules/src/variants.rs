@@ -9,14 +9,14 @@ mod identifiers;
 mod names;
 mod party_keys;
 mod remarks;
+mod stated;
 mod tables;
 mod words;
 
 use std::borrow::Cow;
 
 pub use ambiguity::{
-    NameAmbiguity, expand_stated_name, find_name_ambiguity, find_shortened_business_name,
-    format_person_name,
+    NameAmbiguity, find_name_ambiguity, find_shortened_business_name, format_person_name,
 };
 use arrayvec::ArrayVec;
 use embedded::{Embedded, derive_tail_keys};
@@ -28,9 +28,13 @@ pub use names::{
     EntryKind, has_business_term, is_distinctive_name, is_incomplete_name, may_be_person,
 };
 pub use party_keys::derive_party_keys;
-pub(crate) use party_keys::{Rank, ValueKeys, derive_stated_keys};
+pub(crate) use party_keys::{Rank, ValueKeys};
 use party_keys::{derive_institution_keys, unify_characters};
 pub use remarks::list_leading_names;
+pub(crate) use stated::{
+    derive_certain_identifier_keys, derive_stated_agent_keys, derive_stated_keys,
+};
+pub use stated::{derive_whole_keys, list_declared_bics};
 
 use crate::normalization::NormalizedText;
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
@@ -168,19 +172,10 @@ pub fn list_address_words(line: &str) -> Vec<String> {
 
 /// Returns the keys of the identifiers that may be in `word`. Unlike its exact key, they match no name.
 pub(crate) fn derive_address_word_keys(word: &str) -> Vec<ScreeningKey> {
-    let Embedded { keys, candidates, .. } = scan_address_word(word);
-    keys.into_iter().chain(candidates.into_iter().map(|it| it.1)).collect()
-}
-
-/// Returns those of [`derive_address_word_keys`] that need no guess.
-pub(crate) fn derive_stated_address_word_keys(word: &str) -> Vec<ScreeningKey> {
-    let embedded = scan_address_word(word);
-    embedded.keys.iter().copied().chain(embedded.iter_stated_candidates()).collect()
-}
-
-fn scan_address_word(word: &str) -> Embedded {
     // Other text makes a whole identifier an embedded one.
-    Embedded::find(&format!("{} A", unify_characters(word)))
+    let Embedded { keys, candidates, .. } =
+        Embedded::find(&format!("{} A", unify_characters(word)));
+    keys.into_iter().chain(candidates.into_iter().map(|it| it.1)).collect()
 }
 
 /// Returns `text` as published, which a payment may have copied and cut, and with unified characters.

@@ -4,17 +4,15 @@ use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, KeyBasis, ListedKey, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey,
-    derive_embedded_bic_key, expand_listed_identifier, expand_listed_name, find_name_ambiguity,
-    find_shortened_business_name, has_business_term, is_screened,
+    derive_embedded_bic_key, derive_whole_keys, expand_listed_identifier, expand_listed_name,
+    find_name_ambiguity, find_shortened_business_name, has_business_term, is_screened,
 };
 
 use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::labels::{NormalizedLine, normalize_label};
 use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
-use super::stated::{
-    derive_checksummed_key, derive_entry_keys, derive_line_keys, derive_whole_keys, parse_bic_line,
-};
+use super::stated::{derive_checksummed_key, derive_entry_keys, derive_line_keys, parse_bic_line};
 use super::typed::TYPED_FORM;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;

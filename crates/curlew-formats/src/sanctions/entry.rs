@@ -87,16 +87,6 @@ pub(super) fn is_number(word: &str) -> bool {
         && !DATE.is_match(word)
 }
 
-/// Returns each valid BIC in `text` that follows a label, with that label.
-pub(super) fn iter_labeled_bics(text: &str) -> impl Iterator<Item = (&str, String)> {
-    LABELED_BICS.captures_iter(text).flat_map(|captures| {
-        let (labeled_codes, [codes]) = captures.extract();
-        let label = &labeled_codes[..labeled_codes.len() - codes.len()];
-        let codes = BIC.find_iter(codes).map(|code| compact_identifier(code.as_str()));
-        codes.filter(|code| classify_identifier(code).is_some()).map(move |code| (label, code))
-    })
-}
-
 #[derive(Default)]
 pub(super) struct Entry {
     pub(super) reference: String,
@@ -248,9 +238,12 @@ impl Entry {
 
     /// Adds the labeled codes, and the LEIs, IBANs and IMO numbers with valid check digits, in prose.
     pub(super) fn add_remarks(&mut self, text: &str) {
-        for (_, bic) in iter_labeled_bics(text) {
-            self.identifiers.push(bic.clone());
-            self.declared_bics.push(bic);
+        for captures in LABELED_BICS.captures_iter(text) {
+            let codes = BIC.find_iter(&captures[1]).map(|code| compact_identifier(code.as_str()));
+            for bic in codes.filter(|code| classify_identifier(code).is_some()) {
+                self.identifiers.push(bic.clone());
+                self.declared_bics.push(bic);
+            }
         }
         let codes = LABELED_CODE.captures_iter(text).map(|captures| captures.extract::<1>().1[0]);
         self.identifiers.extend(codes.filter(|code| !is_placeholder(code)).map(str::to_owned));

@@ -1,33 +1,17 @@
 //! The keys that a list states: those of a whole value, apart from its letter case, accents, spacing and
 //! punctuation, and those that a declared type or a checksum makes certain. Every other key is guessed.
 
-use curlew_rules::{EntryKind, ScreeningKey, is_identifier_label};
+use curlew_rules::{
+    EntryKind, ScreeningKey, derive_whole_keys, is_identifier_label, list_declared_bics,
+};
 
 use super::annotations::{is_name_label, remove_item_mark, split_type_label};
-use super::entry::{Entry, iter_labeled_bics};
+use super::entry::Entry;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
-
-/// The lengths of a BIC without and with its branch code (ISO 9362).
-const BIC_LENGTHS: [usize; 2] = [8, 11];
-
-/// Returns the keys of `text` that depend on all of its letters and digits.
-pub(super) fn derive_whole_keys(text: &str) -> Vec<ScreeningKey> {
-    let mut keys = vec![ScreeningKey::from_name(text), ScreeningKey::from_identifier(text)];
-    // The key of a text with the syntax of a BIC may omit its branch code. `XXX` stands for no branch.
-    let code = text.replace(|character: char| !character.is_alphanumeric(), "");
-    if code.chars().count() <= BIC_LENGTHS[1] && !code.to_ascii_uppercase().ends_with("XXX") {
-        // A letter such as `ß` is normalized to two, so fewer than 8 may remain.
-        let prefixes = code.char_indices().take(BIC_LENGTHS[0] + 1).map(|(end, _)| &code[..end]);
-        for prefix_key in prefixes.map(ScreeningKey::from_identifier) {
-            keys.retain(|&key| key != prefix_key);
-        }
-    }
-    keys
-}
 
 /// Returns the stated keys of a `name` of `kind`. The comma in a person's name follows the family name.
 fn derive_name_keys(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
-    let mut keys = derive_whole_keys(name);
+    let mut keys = derive_whole_keys(name).to_vec();
     if let (EntryKind::Person, [family_name, given_names]) =
         (kind, &Vec::from_iter(name.split(','))[..])
     {
@@ -50,14 +34,6 @@ pub(super) fn split_known_label(line: &str) -> Option<(&str, &str)> {
     remove_item_mark(line)
         .split_once(": ")
         .filter(|(label, _)| label.split_whitespace().all(is_label))
-}
-
-/// Returns the BICs that `line` declares. Without a colon or a digit, `SWIFT MARTINEZ` may be a name.
-fn list_declared_bics(line: &str) -> Vec<String> {
-    let line = line.to_ascii_uppercase();
-    let bics = iter_labeled_bics(&line)
-        .filter(|(label, bic)| label.contains(':') || bic.contains(char::is_numeric));
-    bics.map(|(_, bic)| bic).collect()
 }
 
 /// Returns the BIC if `line` has only that and its label.

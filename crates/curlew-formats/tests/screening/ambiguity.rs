@@ -182,11 +182,7 @@ fn undeclared_family_name_matches_a_company_and_says_so() {
             assert_eq!(list.find_assumption(query), Some(WholeName), "{query}");
         }
         assert_matches(&list, "", "Maria del Carmen Castillo|Qusai Castillo");
-        for query in ["Castillo, S.A.", "Castillo S.A., Maria"] {
-            assert_matches(&list, query, "");
-            assert_eq!(list.find_assumption(query), None, "{query}");
-        }
-        assert_classes(&list, "Castillo", "");
+        assert_classes(&list, "Castillo|Castillo S.A., Maria", "Castillo, S.A.");
         assert_ne!(list.find_assumption("Castillo, Ivo"), Some(WholeName));
     }
 }
@@ -240,8 +236,8 @@ fn match_with_a_guessed_type_of_an_entry_is_marked() {
     let list = read_ofac_entries(&[("Individual", "DUNLIN", "<firstName>Avocet Knot</firstName>")]);
     assert_classes(
         &list,
-        "Avocet Dunlin|Dunlin, Avocet",
-        "Avocet Knot Dunlin|Mr Avocet Knot Dunlin",
+        "Avocet Dunlin|Dunlin, Avocet|Mr Avocet Knot Dunlin",
+        "Avocet Knot Dunlin",
     );
 }
 
@@ -267,12 +263,16 @@ fn match_of_a_guessed_part_of_a_value_is_marked() {
     for (line, ambiguous_names, unambiguous_names) in [
         (
             "Castillo S.A.",
-            "Castillo, Maria del Carmen|Castillo, Maria|CASTILLO/MARIA|Castillo, Qusai|Castillo",
-            "Castillo SA|Castillo, S.A.|Castillo S.A., Maria",
+            "Castillo, Maria del Carmen|Castillo, Maria|CASTILLO/MARIA|Castillo, Qusai|Castillo|Castillo S.A., Maria",
+            "Castillo SA|Castillo, S.A.",
         ),
         ("Bengtsson AB", "Bengtsson, Åsa|Åsa Bengtsson|Bengtsson Ltd", "Bengtsson AB"),
         ("Garcia Lopez S.L.", "Garcia Lopez, Maria|Garcia Lopez - Maria", "Garcia Lopez SL"),
-        ("Havin Bank Limited", "London, Havin Bank Ltd", "Havin Bank Limited, London"),
+        (
+            "Havin Bank Limited",
+            "London, Havin Bank Ltd|Havin Bank Limited, London",
+            "Havin Bank Limited",
+        ),
         ("XEVLFRPP", "Alexevlfrppa|XEVLFRPP-KST|Beta Bank XEVLFRPP", "XEVLFRPP"),
         ("CH9300762011623852957", "", "CH9300762011623852957EUR"),
     ] {

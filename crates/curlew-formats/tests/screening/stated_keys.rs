@@ -1,12 +1,13 @@
 //! A match is unambiguous only if neither side discards or reinterprets a part of its text, unless a declared
 //! type or a checksum makes the reading certain.
 
+use curlew_rules::PaymentRecord;
 use curlew_rules::SanctionsMatch::{Ambiguous, Unambiguous};
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 
-use crate::ambiguity::{assert_classes, classify_payment};
+use crate::ambiguity::{assert_classes, classify_payment, create_payment, create_policy};
 use crate::{format_id, read_list, read_ofac_entries};
 
 /// Asserts the ambiguous and the unambiguous values of each line.
@@ -126,18 +127,53 @@ proptest! {
         name in select(&NAMES),
         other_name in prop::option::weighted(0.2, select(&NAMES)),
         (listed_prefix, listed_suffix) in generate_affixes(),
+        (prefix, suffix) in generate_affixes(),
         is_uppercase: bool,
     ) {
         let listed_text = format!("{listed_prefix}{name}{listed_suffix}");
         let list = read_list(&format!("{label}{listed_text}"));
         prop_assume!(list.is_ok());
         let list = list.unwrap();
-        let value = other_name.unwrap_or(name).to_owned();
+        let value = format!("{prefix}{}{suffix}", other_name.unwrap_or(name));
         let value = if is_uppercase { value.to_uppercase() } else { value };
         let expected = match normalize_text(&value) == normalize_text(&listed_text) {
             true => Some(Unambiguous),
             false => list.find_entry(&value).map(|_| Ambiguous),
         };
         prop_assert_eq!(classify_payment(&list, &[&value]), expected, "{}: {}", listed_text, value);
+    }
+}
+
+#[test]
+fn value_states_no_key_without_a_part_of_its_text() {
+    assert_line_classes(&[
+        (
+            "Person: Juan Plover",
+            "Juan Plover (Holdings) Ltd|M/V Juan Plover|Mr Juan Plover|Juan Plover S.L.",
+            "JUAN PLOVER|Juán-Plover",
+        ),
+        ("TRADERS0", "TRADERS0001|Acme TRADERS0|TRADERS0AXXX", "TRADERS0"),
+        ("BIC: XBLKGB2L", "XBLKGB2L500|Beta Bank XBLKGB2L", "Beta Bank, BIC XBLKGB2L"),
+        ("BIC: MARTINEZ", "Swift Martinez", "SWIFT code: MARTINEZ"),
+        ("12345678", "Passport 12345678|Stilt Ltd 12345678", "1234 5678"),
+        ("CH9300762011623852957", "", "IBAN CH93 0076 2011 6238 5295 7|CH9300762011623852957"),
+    ]);
+}
+
+#[test]
+fn field_of_an_agent_declares_a_bic_and_an_address_declares_nothing() {
+    let list = read_list("BIC: XBLKGB2L500\nBIC: MARTINEZ\nCH9300762011623852957").unwrap();
+    let policy = create_policy(&list);
+    let classify_record = |record: PaymentRecord| record.classify_match(&policy);
+    let (bic, record) = ("XBLKGB2L500".to_owned(), create_payment(&[]));
+    let agent_record = PaymentRecord { creditor_agent: Some(bic.clone()), ..record.clone() };
+    assert_eq!(classify_record(agent_record), Some(Unambiguous));
+    assert_eq!(classify_record(PaymentRecord { creditor: bic, ..record.clone() }), Some(Ambiguous));
+    for (word, expected) in [("MARTINEZ", Ambiguous), ("CH9300762011623852957", Unambiguous)] {
+        let words = vec![word.to_owned()];
+        let line_record = PaymentRecord { address_lines: words.clone(), ..record.clone() };
+        assert_eq!(classify_record(line_record), Some(expected), "{word}");
+        let word_record = PaymentRecord { address_words: words, ..record.clone() };
+        assert_eq!(classify_record(word_record), Some(expected), "{word}");
     }
 }

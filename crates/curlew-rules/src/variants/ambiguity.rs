@@ -60,20 +60,6 @@ pub fn find_shortened_business_name(name: &str, listed_keys: &[ScreeningKey]) ->
     })
 }
 
-/// Returns the keys that a list states by giving `name` the type `kind`. Without a type, those are the keys of
-/// the only type that the text allows, or else those that all types share.
-pub fn expand_stated_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
-    let is_inverted = || name.split_once(',').is_some_and(|(_, rest)| is_given_names(rest.trim()));
-    let stated_kind = match kind {
-        EntryKind::Unknown if !may_be_person(name) => EntryKind::Organization,
-        EntryKind::Unknown if is_inverted() => EntryKind::Person,
-        // A vehicle has only the spellings of its name.
-        EntryKind::Unknown => EntryKind::Vehicle,
-        _ => kind,
-    };
-    expand_listed_name(name, stated_kind)
-}
-
 /// Returns `Doe Jane` for the `name` `Doe, Jane` of a party that is known to be a person. It lacks only the
 /// candidates that take one part for a whole name, so it is the same payment in every release.
 pub fn format_person_name(name: &str) -> Option<String> {

@@ -100,8 +100,6 @@ pub(super) struct Embedded {
     pub(super) any_branch_key: Option<ScreeningKey>,
     /// Those that the value may have by chance.
     pub(super) candidates: Vec<Candidate>,
-    /// The index in `candidates` of the first BIC. All later ones are BICs too.
-    first_bic_index: usize,
 }
 
 /// The letters and digits of a value.
@@ -136,16 +134,21 @@ impl Embedded {
         }
         scanner.find_leis();
         scanner.find_long_words();
-        scanner.result.first_bic_index = scanner.result.candidates.len();
         scanner.find_bics();
         scanner.result
     }
+}
 
-    /// Returns the candidates that equal no listed key by chance: all but the BICs that ordinary words contain.
-    pub(super) fn iter_stated_candidates(&self) -> impl Iterator<Item = ScreeningKey> {
-        let (others, bics) = self.candidates.split_at(self.first_bic_index);
-        others.iter().chain(bics.iter().filter(|it| it.0 <= Rank::Probable)).map(|it| it.1)
-    }
+/// Returns the keys of the IBANs, LEIs and wallets in `text` whose checksum holds.
+pub(super) fn derive_checksummed_keys(text: &str) -> SmallVec<[ScreeningKey; 2]> {
+    // Other text makes a whole identifier an embedded one.
+    Scanner::scan_text(&format!("{text} A"), |mut scanner| {
+        scanner.find_ibans();
+        scanner.find_base58_addresses();
+        scanner.find_bech32_addresses();
+        scanner.find_leis();
+        scanner.result.keys
+    })
 }
 
 /// Returns the keys by which a longer word matches the wallets in the listed `text`. One whose syntax or

@@ -131,12 +131,6 @@ pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
     reduced.derive_key()
 }
 
-/// Returns [`derive_reduced_key`] if it takes a possible personal name for a legal form, as in `Åsa Bengtsson`.
-pub(super) fn derive_guessed_company_key(name: &str) -> Option<ScreeningKey> {
-    let is_guess = ReducedName::new(name).family.is_some() && may_be_person(name);
-    derive_reduced_key(name).filter(|_| is_guess)
-}
-
 /// Returns [`ScreeningKey::for_single_name`] if `name` without its legal forms could be one family name.
 pub(super) fn derive_single_name_key(name: &str) -> Option<ScreeningKey> {
     let words = ReducedName::new(name).words;

@@ -11,10 +11,7 @@ use super::identifiers::{
     derive_bank_key, extract_code, extract_labeled_code, find_all_bics, has_iban_syntax,
     remove_label_word, split_all_ibans,
 };
-use super::names::{
-    derive_guessed_company_key, derive_reduced_key, derive_single_name_key, has_business_term,
-    may_be_person,
-};
+use super::names::{derive_reduced_key, derive_single_name_key, has_business_term};
 use super::remarks::{Start, insert_separators, iter_numbers, list_starts, list_trailing_names};
 use crate::normalization::{NormalizedText, has_byte};
 use crate::{PartyKind, ScreeningKey, is_screened};
@@ -32,14 +29,6 @@ pub(crate) enum Rank {
 /// The key of a reading that a value may have by chance.
 pub(crate) type Candidate = (Rank, ScreeningKey);
 
-/// Selects the readings of a value.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Readings {
-    All,
-    /// Those that need no guess.
-    Stated,
-}
-
 /// The keys of one value, with repetitions.
 ///
 /// Commitments and advices depend on them. A later release that changes them needs another
@@ -56,27 +45,19 @@ pub(crate) struct ValueKeys {
 impl ValueKeys {
     /// Reuses those of the `former_keys` of `text` that have not changed.
     pub(crate) fn derive(text: &str, former_keys: &PartyKeys) -> Self {
-        Self::derive_readings(text, former_keys, Readings::All)
-    }
-
-    fn derive_readings(text: &str, former_keys: &PartyKeys, readings: Readings) -> Self {
         if !is_screened(text) {
             return Self::default();
         }
         let unified_text = &*unify_characters(text);
-        let mut embedded = Embedded::find(unified_text);
-        if readings == Readings::Stated {
-            embedded.candidates =
-                embedded.iter_stated_candidates().map(|key| (Rank::Probable, key)).collect();
-        }
-        let Embedded { mut keys, bank_keys, any_branch_key, mut candidates, .. } = embedded;
+        let Embedded { mut keys, bank_keys, any_branch_key, mut candidates } =
+            Embedded::find(unified_text);
         // A comma precedes a given name, and no branch code.
         keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
         // Most identifiers are one word, which has no parts.
         if has_byte(text.as_bytes(), |byte| !byte.is_ascii_alphanumeric()) {
-            add_name_candidates(unified_text, readings, &mut candidates);
+            add_name_candidates(unified_text, &mut candidates);
             if let Some(separated_text) = insert_separators(text) {
-                add_name_candidates(&separated_text, readings, &mut candidates);
+                add_name_candidates(&separated_text, &mut candidates);
             }
             for number in iter_numbers(unified_text).filter(|it| it.len() < unified_text.len()) {
                 let number_keys = ScreeningKey::derive_all(number, PartyKind::Name);
@@ -94,20 +75,17 @@ impl ValueKeys {
     }
 }
 
-fn add_name_candidates(text: &str, readings: Readings, candidates: &mut Vec<Candidate>) {
+fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
     let mut names = Vec::new();
     for (name, start) in list_starts(text) {
         match start {
             Start::Name => names.push((name, Rank::Probable)),
-            Start::SingleName if readings == Readings::Stated => {}
             Start::SingleName => {
                 candidates.extend(derive_single_name_key(name).map(|key| (Rank::Possible, key)));
             }
         }
     }
     names.extend(list_trailing_names(text).into_iter().map(|name| (name, Rank::Possible)));
-    // Any other part may be a family name, given names or a place.
-    names.retain(|(name, _)| readings == Readings::All || !may_be_person(name));
     for (name, rank) in names {
         // A list has the reduced key of nearly every name, so a re-audit needs only that one.
         candidates.extend(derive_reduced_key(name).map(|key| (rank, key)));
@@ -120,16 +98,6 @@ fn add_name_candidates(text: &str, readings: Readings, candidates: &mut Vec<Cand
 /// repetitions.
 pub fn derive_party_keys(text: &str) -> Vec<ScreeningKey> {
     ValueKeys::derive(text, &PartyKeys::derive(text, PartyKind::Name)).into_keys()
-}
-
-/// Returns those of [`derive_party_keys`] that need no guess: the keys of the whole value, and of the
-/// identifiers and the names of organizations in it.
-pub(crate) fn derive_stated_keys(text: &str) -> Vec<ScreeningKey> {
-    let former_keys = PartyKeys::derive(text, PartyKind::Name);
-    let mut keys = ValueKeys::derive_readings(text, &former_keys, Readings::Stated).into_keys();
-    let guessed_key = derive_guessed_company_key(&unify_characters(text));
-    keys.retain(|&key| Some(key) != guessed_key);
-    keys
 }
 
 fn derive_base_keys(text: &str, former_keys: Option<&PartyKeys>) -> SmallVec<[ScreeningKey; 6]> {
