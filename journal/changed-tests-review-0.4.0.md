@@ -93,3 +93,26 @@ A model that wrote none of them read the difference of each test file that lost 
 | `restarted_gateway_withholds_a_served_verdict_*` | yes | Its assertions are unchanged. It no longer makes the random resubmission, whose documented `unknown` the checker counts as a regression. |
 | Two tests of a pacs.004's link without a UETR | yes | Yes, apart from ids above 125 characters, whose prefix is no longer compared. The former link could name another payment. |
 | `slot_matches_only_the_claim_that_was_inserted_last` | yes | Stricter. |
+
+## Changes after 5a20d380
+
+A model that wrote none of them compared every Rust test function of 5a20d380 with that of 4606eb42, and read the changed checks of `curlew-history`, the simulator and the fault scenarios. It did not run the tests.
+It found no loosening that an author had not listed.
+
+| test | listed | as strict as before |
+| --- | --- | --- |
+| `TimelyVerdicts`, and the expected failure of K11 | yes | **No,** but the former check demanded more than the promise. Within 60 s of a lost quorum, it excuses an empty page at any unaccepted position, also a refused one. Only the two scenarios of `listings` assert that a page passes those. They ignore `TimelyExposure`, which still fails for missing seals. |
+| `diagnose_names_a_throttled_firm_*` | yes | **No.** It restarts the throttle until one run names the node, so it passes although `diagnose` misses an idle auditor at about half of the phases. The manual states that limit, and no test fails for it. |
+| The expected failures of K3 and K4 | yes | **No,** by design: they asked for a pass, and their successors for a marked fail, with the same inputs and with controls. The first successors missed [further guesses](testers-0.4.0.md#sanctions_match). |
+| Seven tests whose expected class became `ambiguous` | yes | Yes. Each value must still match, with one exact class, and a property test requires `unambiguous` for equal texts. A row that held for any value now has its own IBAN. |
+| `deals_that_a_partition_has_lost_*` | yes | **No** by 200 ms, in which the ledger may record the acceptance. Vote receipts precede that block, so the former assertion held by chance. |
+| `restarts_under_load_are_never_a_loss` | yes | Yes for its property: the 80 restarts and the count of losses stay. Its counts of recorded starts now hold by construction, so they no longer show a record within 1.5 s; each added start has 5 s. |
+| `holder_that_expects_receipts_*` | yes | Yes. Its limits stay, and the 1 ms links only make its premise hold. |
+| `deposit_under_another_root_*` | yes | Yes for the new key, which has no root. Four wrong deposits replace one, and no release is allowed. |
+| The simulated client's delayed updates | yes | Yes. `Waiters` drops a request at its verdict too. The client's state is that of the current response, so a repetition that regresses is still recorded. |
+| `healthy_nodes_send_few_certificates` | yes | Yes. Only its disk changed. |
+| `mismatch_that_frames_honest_firms_*` | yes | Stricter: the former sequence follows an added checkpoint that must succeed at once. |
+| K13, `requests_to_ledger_nodes_are_equal_*`, the upgrades' totals, `upgrade/rolling` | yes | Stricter. The totals still trace to the same files, now through the shares. |
+| `decoder_accepts_only_canonical_bytes`; the column `sanctions_match` in expected rows | yes | Yes. |
+| `every_form_has_the_words_of_the_aes_crate`, `each_timer_expires_once_*`, one test of `membership` | no | Stricter: they only gain cases or assertions. |
+| Tests that follow a renamed type, such as `ReadView`; the parallel checks of a history | no | Yes. Every former check is in `CHECKS` or `check_later_jobs`. |

@@ -182,3 +182,41 @@ returns. Each node had a loop-mounted ext4 image, so a power loss discarded its 
 **Undecided.** In one history of 9f272f60 the recorder exited with 1, because a gateway that had lost its disk answered 16 requests for certificates with 503 after 30 s. That is probably
 a queue: without faults, such a gateway took 17 s for 64 requests at once and under 1 s for one. At 2a67612c, with a blocking import, it took 4.5 s in one run. Latencies were not judged, since both commits had a p50 of 0.5 to 1.5 s without faults.
 Not checked: promise 3, lying nodes, statements, daily verdicts and re-audits in a history, the census of a leaver's repair, the skipping of a leader, and rates above 300 a second.
+
+## A newcomer's path, and the last mechanisms
+
+A model that wrote none of the code ran these on real processes, with scripts outside the repository. The machine's load average was 35 to 100.
+
+| check | commit | result |
+| --- | --- | --- |
+| A payment, traced from the README through [the main path](../docs/internals/main-path.md) | 4ffa6ce1 | Every linked file exists and has its step, except that the holder's checks are in `shares.rs`, which `deals.rs` calls. The sharing, the acceptance rule and the vote had no link, and key shares start the decryption, not receipts. All are corrected. |
+| `cargo install --locked --git` from a local URL, then `curlew demo` outside a checkout | 4ffa6ce1 | The build took 8 min 43 s, and the demo 11 s. |
+| The demo from the unpacked Debian package | 4ffa6ce1 | The same verdicts in 11 s. The package was not installed, so its units and `postinst` did not run. |
+| The README's second block, after its `cargo install` | 4ffa6ce1 | Every command exited with 0. |
+
+### `sanctions_match`
+
+| find | result |
+| --- | --- |
+| False fails were `unambiguous`: `PARTNER0018` against a listed `PARTNER0017`, `Martinez Ana` against `BIC: MARTINEZ`, `Mrs Kestrelia` against `Organization: Kestrelia GmbH`, and `M/V Juan Plover` against `Person: Juan Plover`. | Fixed in 1763ee8a and 4606eb42, and repeated there. Of about 120 pairs, only equal texts and a declared BIC remain `unambiguous`. The fix added and removed none of one list's 156 keys. |
+| `BIC: XBLKGB2L`, the recommended form, had a warning. | Fixed in 1763ee8a. |
+| A list with a `Person: ` line that 0.3.0 had loaded needs `--allow-removal` to load again. | In the changelog. Four unlabelled lists and the fixtures of the official formats lost no key. A fifth was refused for a missing label, as documented. |
+
+A cluster that 0.3.0 had filled kept its 25 verdicts, advices and certificates, and gave `unclassified` until the list was loaded again. After that, `submit`, its repetition after a restart, `check`, receipts and
+the Python client agreed, also in an array of 3,000 with invalid items on 3 gateway processes. Lookups, re-audits and `verify` said `unclassified`. At 4ffa6ce1, 16 spellings of a list and 3 of a payments file gave the marks of
+the clean file, and a list in Windows-1252 was refused with its cause.
+
+### Takeovers, the answer key, the idle tick and kept exclusions
+
+A simulated round trip cannot lose a submission, because the receiver applies the delay. A proxy therefore dropped what the owner sent to the ledger nodes.
+
+| run | commit | result |
+| --- | --- | --- |
+| 40 rounds of 45 resubmitted payments on 3 processes. The owner was killed, paused or terminated, with lookups, voids, a paused or second coordinator, a further takeover, or 2 paused auditors. | 017386e2 | No payment was accepted after a reported refusal, or after its void (54). The 1,426 accepted ones were listed once. Without lookups or voids, every payment was accepted within its wait. |
+| The control, from before both fixes | | Two kills ended the wait with 16 and 18 payments `pending`, and a SIGTERM refused 16. |
+| 20,000 payments at 200/s and 200 ms, with 28 kills or pauses of 1 to 12 of the 12 ledger nodes | 017386e2 | No refusal, no wrong or missing verdict, and 7 holders for all. No metric counts plain answers, so the run does not show how many batches lost their key. |
+| After 33 s or more without a payment | 4ffa6ce1 | A first payment took 15 ms, or 153 ms just after an auditor froze, and `diagnose` named a frozen auditor in 3.7 s. A check saw a new policy at once. An advice was not accepted again after a kill, or after a revert of the receiver's whole directory. |
+| Receipts and checks on that idle ledger | 4ffa6ce1 | They took 46 to 674 ms, against 39 to 131 ms on an active one. With 3 of 10 ledger nodes frozen, they took up to 989 ms, where the API's page promised 500. It is corrected. |
+| 36,000 payments at 300/s, with void windows and `wrong-job-messages` | e599726d | One checkpoint took 2 attempts and the following ones 1, also after a kill of all ledger nodes. After the loss of another firm, three in a row took 4, 3 and 2, and the others 1. All 21 true statements passed. |
+
+The last run had no control without the change, and its rate says nothing about the 60 s at peak load.
