@@ -126,4 +126,34 @@ Went: the local skip of distant leaders, and the fixed wait of 25 ms. Liveness a
 
 The end-to-end test of `curlew diagnose` once timed out on a loaded machine. I first suspected that a throttled firm does not stand out there, but with 6 busy loops on the cluster's only core, 14 of 14 runs of the command named the auditor.
 The cause that I found is a phase lock: an idle auditor times little but its heartbeats, and both they and the throttle follow fixed schedules. In 12 throttles with 6 runs of the command each, the reported delay was nearly constant
-within a throttle, and 5 throttles were never reported. The test now starts a new throttle for each run. The blind spot remains in the product; a heartbeat interval like that of the ledger's probes would end it.
+within a throttle, and 5 throttles were never reported. The test now starts a new throttle for each run. The bug remains in the product, as K15.
+
+### The simulated test
+
+Simulated clocks drift by up to 10%, which hides the phase lock, so the test takes the first seed in which the auditor's clock is exact. At each of 10 phases it runs 4 diagnoses of 3 s.
+The simulator has no operator process, so the test applies the command's criterion to the captured heartbeats: a mean timer delay over 25 ms above the median, which is 0 here.
+A fix in `assess_network` alone would therefore not change its result.
+
+| heartbeat interval | mean timer delay, ms | diagnoses that miss the auditor | phases at which all 4 miss it |
+| --- | --- | --- | --- |
+| 250 ms | 19, 24, 33, 43 or 53, constant for each phase | 16 of 40 | 0, 10, 50 and 60 ms |
+| 247 ms (99% of `get_heartbeat_interval_ms`; not landed) | 22 to 41 | 4 of 40 | none |
+
+The test's assertion holds with 247 ms, but a single diagnosis can still miss. The mean over all phases is 32 ms, only 7 above the margin, and 3 s of heartbeats cover only about 70% of the phases.
+
+### Why 247 ms fails the test of readiness
+
+With that interval, `restarted_auditor_becomes_ready_although_it_is_suspended_as_slow` fails: the auditor is not ready 7 s after its restart. The cause is that test's bound, not the interval or a bug in readiness.
+The test measures virtual time, and the auditor waits 5 s on its own clock, whose rate is drawn at each restart. Any change of timing redraws it.
+
+| interval | seed | clock rate | disk checked after, ms | ready after, ms |
+| --- | --- | --- | --- | --- |
+| 250 ms | 0 | 93% | 1,500 | 6,950 |
+| 247 ms | 0 | 90% | 1,500 | 7,100 |
+| 250 ms | 16 | 90% | 1,500 | 7,050, so the test fails with this seed too |
+| 250 ms | 0 to 19, and 5 other phases of the disk's stalls with seed 0 | 90 to 110% | 1,200 to 1,500 | 5,900 to 7,050 |
+
+In all 25 runs the auditor became ready 5.0 to 5.1 s after the disk check on its own clock, sampled every 50 ms, and stayed ready. So this is no known issue.
+The check itself takes over a second because the ledger ignores the first disk report, [which has height 0](bugs/0.4.0/testers-leads.md#a-restarted-auditor-was-unready-for-11-to-27-s), and because the test's disk commits only every 300 ms.
+
+The test is unchanged, and passes with a margin of 50 ms. Before the interval changes, it should measure the 5 s with `get_local_time`, from the end of the disk check.

@@ -1,11 +1,12 @@
 //! Slow auditors leave the draw and slow leaders the schedule, and neither flaps or can be framed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::lateness::SlowNodes;
+use curlew_messages::lateness::{SlowNodes, get_margin_ms};
 use curlew_messages::liveness::LivenessReport;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
@@ -119,6 +120,69 @@ fn throttled_firm_is_excluded_until_it_recovers() {
     assert!(simulation.run_until(20_000, |it| !has_exclusion(it)));
     assert!(!load_until(&mut simulation, 2000, has_exclusion));
     assert_clean(simulation);
+}
+
+/// Runs for the default `--duration` of `curlew diagnose`, and applies its criterion to the heartbeats: an auditor
+/// is slow if its mean timer delay exceeds the median auditor's by more than the margin.
+fn diagnose_slow_auditors(simulation: &mut Simulation) -> Vec<NodeId> {
+    let heartbeats = capture_frames(simulation, true, |it| matches!(it, Message::Heartbeat { .. }));
+    simulation.run_for(3000);
+    let mut delays_ms = BTreeMap::<_, Vec<u64>>::new();
+    for (sender, _, frame) in heartbeats.take() {
+        let Ok(Message::Heartbeat { delays, .. }) = codec::decode(&frame) else { unreachable!() };
+        delays_ms.entry(sender).or_default().push(delays.timer_ms.into());
+    }
+    let compute_mean = |values: &Vec<u64>| values.iter().sum::<u64>() / values.len() as u64;
+    let mut means_ms = Vec::from_iter(delays_ms.values().map(compute_mean));
+    let median_ms = *means_ms.select_nth_unstable((delays_ms.len() - 1) / 2).1;
+    delays_ms.retain(|_, it| compute_mean(it) > median_ms + get_margin_ms(median_ms));
+    delays_ms.into_keys().collect()
+}
+
+/// Returns the first seed's configuration in which `SLOW_AUDITOR` has no clock drift. Simulated clocks drift by
+/// up to 10%, which would move its heartbeats through the throttle's period.
+fn find_config_without_drift() -> Config {
+    let has_no_drift = |config: &Config| {
+        let mut simulation = Simulation::new(config.clone());
+        simulation.run_for(100);
+        simulation.get_local_time(NodeId::Auditor(SLOW_AUDITOR)) == simulation.now_ms()
+    };
+    let mut configs = (0..1000).map(|seed| Config { seed, ..create_config(1) });
+    configs.find(has_no_drift).expect("the clock of SLOW_AUDITOR drifts with every seed")
+}
+
+/// Throttles `SLOW_FIRM` on an idle network from `phase_ms` on, and returns whether one of 4 consecutive
+/// diagnoses names its auditor.
+fn is_throttled_auditor_diagnosed(config: &Config, phase_ms: u64) -> bool {
+    let mut simulation = start_simulation(config.clone());
+    simulation.run_for(phase_ms);
+    assert_eq!(diagnose_slow_auditors(&mut simulation), [], "phase_ms {phase_ms}");
+    let nodes = simulation.list_firm_nodes(SLOW_FIRM);
+    simulation.schedule_pauses(&nodes, PausePattern::THROTTLED, 0, 12_000);
+    let slow_auditors =
+        BTreeSet::from_iter((0..4).flat_map(|_| diagnose_slow_auditors(&mut simulation)));
+    assert!(slow_auditors.iter().all(|&it| it == NodeId::Auditor(SLOW_AUDITOR)));
+    assert_clean(simulation);
+    !slow_auditors.is_empty()
+}
+
+fn list_throttle_phases_ms() -> impl Iterator<Item = u64> {
+    (0..100).step_by(10)
+}
+
+#[test]
+fn throttled_auditor_on_an_idle_network_is_found_slow_at_some_phase() {
+    let config = find_config_without_drift();
+    assert!(list_throttle_phases_ms().any(|it| is_throttled_auditor_diagnosed(&config, it)));
+}
+
+#[test]
+#[should_panic(expected = "no diagnosis names the auditor at phases_ms")]
+fn known_issue_throttled_auditor_on_an_idle_network_is_found_slow_at_every_phase() {
+    let config = find_config_without_drift();
+    let is_missed = |&phase_ms: &u64| !is_throttled_auditor_diagnosed(&config, phase_ms);
+    let phases_ms = Vec::from_iter(list_throttle_phases_ms().filter(is_missed));
+    assert!(phases_ms.is_empty(), "no diagnosis names the auditor at phases_ms {phases_ms:?}");
 }
 
 #[test]
