@@ -72,23 +72,47 @@ takes that delay for a queue.
 ## The link's share on processes
 
 One `curlew submit --wait` at size class 12, with 10 firms and 400,000 listed identifiers, in a network namespace. `tc htb` limits all that the gateway sends to other nodes,
-with an MTU of 1,500, a queue of about 100 ms and no added delay. The share is the link's bytes over its capacity for the command's whole run, start and last verdict included.
+with an MTU of 1,500, no segmentation offload, a queue of about 100 ms and no added delay. The share is the link's bytes over its capacity for the command's whole run, start and last verdict included.
 Each row has 3 runs, at commit 5a20d380, or at 1cec3391 for 1,000 Mbit/s. Every payment passed, and no attempt was refused.
 
 | uplink, Mbit/s | payments | time, s | share of the link | KB a payment | packets dropped | load on 32 cores |
 | --- | --- | --- | --- | --- | --- | --- |
 | 20 | 3,000 | 35.0 to 35.5 | 98.8 to 99.2% | 28.9 to 29.4 | 0.8 to 1.2% | 32 to 88 |
 | 100 | 15,000 | 32.0 to 32.5 | 97.0 to 97.5% | 25.9 to 26.4 | 0.1 to 0.2% | 39 to 98 |
-| 1,000 | 100,000 | 29.8 to 30.1 | **70.1 to 70.7%** | 26.1 to 26.6 | 0% | 5 to 9, otherwise idle |
+| 1,000 | 100,000 | 29.8 to 30.1 | [70.1 to 70.7%](#the-70-came-from-the-measurement) | 26.1 to 26.6 | 0% | 5 to 9, otherwise idle |
 
 A busy link could be one of retransmissions. Counting only the lowest 25.9 KB for each payment, the share at 20 Mbit/s is still 87%.
 
 With 4 of 10 ledger nodes paused for 15 s, from 10 s after the start, the same files took 49.7 to 50.1 s, 47.0 to 47.7 s and 45.3 to 45.6 s in 3 runs each. So the stall costs its own
 length, and again no attempt was refused.
 
-**The goal of 80% is missed at 1,000 Mbit/s, and the cause is not found.** The rate stays near 3,400 payments a second with no dropped packet, so the link is not the limit.
-Two runs at loads of 50 and 77 gave 68% and 60%. Not separated: the window, the gateway's one thread, the client's limit on payments in flight, and the kernel's cost of
-shaping 1,500-byte packets on one loopback device. The next step is the same run with a rate of 10,000 Mbit/s. The 96% above had longer proofs and a list of 100,000 keys.
+### The 70% came from the measurement
+
+The script turned segmentation offload off (`ip link set lo mtu 1500 gso_max_segs 1`). On a loopback device, the sending thread then runs the filter, the shaper and the receiver's TCP
+for each of 83,000 packets a second. Once a socket has blocked, its link's task [continues the writing](../crates/curlew-transport/src/connection.rs), on the gateway's one thread.
+On a busy machine, that thread ran or waited for a core without a pause for seconds at a time, about half each, while the shaper's queue was empty. `perf` put 61% of it in `writev`, and 4% in encryption.
+
+With `gso_max_segs 44`, the kernel handles up to 64 KB as one packet, and the shaper still counts each segment's headers. These are 3 alternating runs of each row with one executable
+(33133c6e), 100,000 payments and 1,000 Mbit/s. Other work kept the 32 cores at a load of 50 to 87, and each node had its own session for the scheduler. Stolen time was not recorded.
+No packet was dropped, and no attempt was refused.
+
+| segments a packet | `thread_count` | time, s | share of the link | KB a payment | the one thread's system time, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 31.9; 34.5; 36.2 | 73.6; 66.1; 63.6% | 28.5 to 29.3 | 12.8 to 16.4 |
+| 1 | 4 | 26.7; 26.3; 26.6 | 93.8; 94.5; 92.6% | 30.7 to 31.3 | |
+| 44 | 1 | 21.6; 21.9; 21.8 | **94.6; 94.2; 94.3%** | 25.6 to 25.8 | 0.9 to 1.1 |
+
+**The goal of 80% is met with offload**, at 4,600 payments a second, and no code changed. One more pair at 1763ee8a, with all nodes in one session, gave 96.6% in 21.1 s with offload and 61.5% in 37.5 s without.
+Four threads fill the link without offload, but with more bytes for each payment: at 25.6 KB, their share is 77 to 78%.
+
+The other suspects:
+
+- **The shaper.** Ten plain TCP senders, each on its own thread and without offload, carried 95.8 to 97.4% of its rate with its burst of 32 KB, and 98.9 to 100.1% with 1,250 KB, in 3 runs each.
+- **The start.** The first verdict came after 0.8 s.
+- **The command's window, the backoff, the admission and the congestion window.** They are the same in all rows. A traced run with offload had 207 responses with 429 in 13.5 s, and the link was at
+  96% or more in 43 of the 47 samples after the first verdict.
+
+Not measured: a physical network interface, and the runs with offload or the profile on an idle machine.
 
 ## State
 
