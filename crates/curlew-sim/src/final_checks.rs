@@ -6,11 +6,15 @@ use curlew_rules::MemberId;
 use rand::Rng;
 
 use crate::generations::Generations;
-use crate::{Invariant, Simulation, Violation};
+use crate::{BatchTruth, Fault, Invariant, Simulation, Violation};
 
 /// How long the network may take to finish its work after the last fault. It exceeds the promised
 /// 60 s so that the history shows a late verdict.
 const QUIESCENCE_TIMEOUT_MS: u64 = 65_000;
+/// A cheating member may submit without end, so that some batch is always open. If it has one ordered within
+/// this time before the timeout, it is paused at the timeout, and those batches have this long to finish.
+const CHEATER_TIMEOUT_MS: u64 = 15_000;
+const POLL_INTERVAL_MS: u64 = 250;
 
 /// What a finished simulation found.
 pub struct RunResult {
@@ -91,14 +95,45 @@ impl Simulation {
     pub(crate) fn wait_for_quiescence(&mut self) {
         self.end_all_faults();
         let end_ms = self.scheduler.now_ms + QUIESCENCE_TIMEOUT_MS;
-        while let Some(description) =
-            self.find_unfinished_work().or_else(|| self.find_unfinished_void())
-        {
-            if self.scheduler.now_ms >= end_ms {
-                return self.report_violation(Invariant::Quiescence, description);
-            }
-            self.run_for(250);
+        let cheaters = Vec::from_iter(self.config.faulty_members.keys().copied());
+        let is_deferred = |truth: &BatchTruth| {
+            cheaters.contains(&truth.batch.member)
+                && truth.ordered_ms + CHEATER_TIMEOUT_MS >= end_ms
+        };
+        if !self.wait_for_work(end_ms, is_deferred) {
+            return;
         }
+        // The cheaters stay active for the whole timeout unless nothing is left.
+        while self.find_unfinished_work(|_| false).is_some() {
+            if self.scheduler.now_ms >= end_ms {
+                let replicas = cheaters.iter().flat_map(|&it| self.config.list_replicas(it));
+                for replica in Vec::from_iter(replicas) {
+                    self.begin_fault(Fault::Pause(replica));
+                }
+                self.wait_for_work(end_ms + CHEATER_TIMEOUT_MS, |_| false);
+                return self.end_all_faults();
+            }
+            self.run_for(POLL_INTERVAL_MS);
+        }
+    }
+
+    /// Runs until no work is unfinished but that on batches for which `is_deferred` holds. At `end_ms` it
+    /// reports a violation and returns `false`.
+    fn wait_for_work(&mut self, end_ms: u64, is_deferred: impl Fn(&BatchTruth) -> bool) -> bool {
+        while let Some(description) = self.find_unfinished_work(&is_deferred) {
+            if self.scheduler.now_ms >= end_ms {
+                self.report_violation(Invariant::Quiescence, description);
+                return false;
+            }
+            self.run_for(POLL_INTERVAL_MS);
+        }
+        true
+    }
+
+    /// Describes work that should finish once no fault is in effect, except on batches for which `is_deferred` holds.
+    fn find_unfinished_work(&self, is_deferred: impl Fn(&BatchTruth) -> bool) -> Option<String> {
+        self.find_unfinished_payment(&is_deferred)
+            .or_else(|| self.find_unfinished_void(&is_deferred))
     }
 
     /// Requires `gateway` to serve the certificate of one of the ledger's verdicts.

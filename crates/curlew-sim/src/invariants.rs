@@ -229,18 +229,29 @@ impl Simulation {
         }
     }
 
-    /// Describes work that should finish once no fault is in effect, if any remains. A transaction
+    /// Describes unfinished work on a payment, or on a batch unless `is_deferred` holds for it. A transaction
     /// with fewer than 4 honest holders may stay pending, and its batch open, forever.
-    pub(crate) fn find_unfinished_work(&self) -> Option<String> {
+    pub(crate) fn find_unfinished_payment(
+        &self,
+        is_deferred: impl Fn(&BatchTruth) -> bool,
+    ) -> Option<String> {
         let unsettled: Vec<_> = self.truth.batches.values().filter(|it| !it.is_settled).collect();
-        if let Some(truth) = unsettled.iter().find(|truth| !self.is_unevaluable(truth)) {
+        if let Some(truth) =
+            unsettled.iter().find(|it| !self.is_unevaluable(it) && !is_deferred(it))
+        {
             return Some(format!("batch {} is not settled", truth.batch.first_position));
         }
         for auditor in self.network().auditors().filter(|&id| self.is_honest(id)) {
             let node = &self.auditors[usize::from(auditor.0)];
             let is_needed = |batch| self.truth.batches.get(batch).is_some_and(|it| !it.is_settled);
-            if node.machine.as_ref()?.open_batch_count() != node.disk().open.len()
-                || !node.disk().open.keys().all(is_needed)
+            // A deferred batch can be open without a deal on the disk.
+            let stored = &node.disk().open;
+            let is_unstored = |it: &&&BatchTruth| {
+                is_deferred(it) && !stored.contains_key(&it.batch.first_position)
+            };
+            let max_open_count = stored.len() + unsettled.iter().filter(is_unstored).count();
+            if !(stored.len()..=max_open_count).contains(&node.machine.as_ref()?.open_batch_count())
+                || !stored.keys().all(is_needed)
                 || node.has_unsynced_write()
             {
                 return Some(format!("{auditor:?} keeps a settled batch open"));

@@ -10,7 +10,7 @@ use rand::Rng;
 
 use crate::random_run::{Action, TimedActions, choose};
 use crate::requests::{Purpose, RequestHandle};
-use crate::{Config, Invariant, PlantedBug, Simulation};
+use crate::{BatchTruth, Config, Invariant, PlantedBug, Simulation};
 
 /// The client's progress in voiding one payment.
 #[derive(Clone, Copy, Default)]
@@ -146,8 +146,12 @@ impl Simulation {
         }
     }
 
-    /// Describes a void without a result, or a window whose end an honest gateway lacks.
-    pub(crate) fn find_unfinished_void(&self) -> Option<String> {
+    /// Describes a void without a result, or a window whose end an honest gateway lacks, unless `is_deferred`
+    /// holds for its batch.
+    pub(crate) fn find_unfinished_void(
+        &self,
+        is_deferred: impl Fn(&BatchTruth) -> bool,
+    ) -> Option<String> {
         let is_unevaluable = |index: usize| {
             let position = self.get_state(index).and_then(PaymentState::get_position);
             position
@@ -160,7 +164,8 @@ impl Simulation {
         {
             return Some(format!("the void of payment {index} has no result"));
         }
-        let (&batch, _) = self.truth.batches.iter().rfind(|it| it.1.batch.void_terms().voidable)?;
+        let is_awaited = |it: &BatchTruth| it.batch.void_terms().voidable && !is_deferred(it);
+        let (&batch, _) = self.truth.batches.iter().rfind(|it| is_awaited(it.1))?;
         let members = self.list_honest_members().into_iter();
         let mut replicas = members.flat_map(|member| self.config.list_replicas(member));
         let has_ended = |replica| {

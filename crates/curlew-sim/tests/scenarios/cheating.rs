@@ -11,7 +11,7 @@ use curlew_messages::message::Message;
 use curlew_messages::report::Vote;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::Outcome;
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, Invariant, PlantedBug, Simulation};
 
 use crate::support::*;
 
@@ -69,6 +69,35 @@ fn member_cannot_pin_an_old_policy() {
     assert_eq!(sequences.collect::<Vec<_>>(), [0, 1]);
     assert_eq!(count_accepted(&simulation), 1);
     assert_clean(simulation);
+}
+
+/// Returns a simulation whose cheater repeats refused payments without end, in batches that overlap.
+fn start_with_persistent_cheater(planted_bug: Option<PlantedBug>) -> Simulation {
+    let faulty_members = [(MEMBER, MemberBehaviour::OldChallenge)].into();
+    let mut simulation =
+        start_simulation(Config { faulty_members, planted_bug, ..Config::new(0, 7) });
+    for _ in 0..4 {
+        simulation.submit_payments(MEMBER, 1, usize::MAX);
+        simulation.run_for(1000);
+    }
+    simulation
+}
+
+#[test]
+fn cheater_that_always_has_an_open_batch_is_no_violation_of_quiescence() {
+    let mut simulation = start_with_persistent_cheater(None);
+    submit_payment(&mut simulation, OTHER_MEMBER);
+    let result = simulation.finish();
+    assert_eq!(result.violations, []);
+    assert!(result.duration_ms > TIMEOUT_MS, "the cheater was idle before the timeout");
+}
+
+#[test]
+fn persistent_cheater_hides_no_unsettled_batch_of_its_own() {
+    let simulation = start_with_persistent_cheater(Some(PlantedBug::CorruptedAnswers));
+    let expected = format!("at {} ms, batch 1 is not settled", simulation.now_ms() + 65_000);
+    let violation = simulation.finish().violations.swap_remove(0);
+    assert_eq!((violation.invariant, violation.description), (Invariant::Quiescence, expected));
 }
 
 #[test]
