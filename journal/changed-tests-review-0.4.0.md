@@ -102,11 +102,12 @@ It found no loosening that an author had not listed.
 | test | listed | as strict as before |
 | --- | --- | --- |
 | `TimelyVerdicts`, and the expected failure of K11 | yes | **No,** but the former check demanded more than the promise. Within 60 s of a lost quorum, it excuses an empty page at any unaccepted position, also a refused one. Only the two scenarios of `listings` assert that a page passes those. They ignore `TimelyExposure`, which still fails for missing seals. |
-| `diagnose_names_a_throttled_firm_*` | yes | **No.** It restarts the throttle until one run names the node, so it passes although `diagnose` misses an idle auditor at about half of the phases. The manual states that limit, and no test fails for it. |
+| `diagnose_names_a_throttled_firm_*` | yes | **No.** It restarts the throttle until one run names the node, so it passes although `diagnose` misses an idle auditor at about half of the phases. That miss is now K15, with an expected failure. |
 | The expected failures of K3 and K4 | yes | **No,** by design: they asked for a pass, and their successors for a marked fail, with the same inputs and with controls. The first successors missed [further guesses](testers-0.4.0.md#sanctions_match). |
 | Seven tests whose expected class became `ambiguous` | yes | Yes. Each value must still match, with one exact class, and a property test requires `unambiguous` for equal texts. A row that held for any value now has its own IBAN. |
 | `deals_that_a_partition_has_lost_*` | yes | **No** by 200 ms, in which the ledger may record the acceptance. Vote receipts precede that block, so the former assertion held by chance. |
 | `restarts_under_load_are_never_a_loss` | yes | Yes for its property: the 80 restarts and the count of losses stay. Its counts of recorded starts now hold by construction, so they no longer show a record within 1.5 s; each added start has 5 s. |
+| `wait_for_quiescence`, changed later | yes | **No** for a cheating member's batches of the last 15 s, which get 15 s more with that member paused. The former check could never pass while it kept submitting. Honest work and earlier batches keep the 65 s, and the first 50 s are unchanged. |
 | `holder_that_expects_receipts_*` | yes | Yes. Its limits stay, and the 1 ms links only make its premise hold. |
 | `deposit_under_another_root_*` | yes | Yes for the new key, which has no root. Four wrong deposits replace one, and no release is allowed. |
 | The simulated client's delayed updates | yes | Yes. `Waiters` drops a request at its verdict too. The client's state is that of the current response, so a repetition that regresses is still recorded. |
