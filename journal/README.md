@@ -189,5 +189,6 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Review of the beacon key, erasure, gateway requests and the upgrade](storage-and-disclosure-review.md)
 - [The scripts of the testers of releases 0.2.0 and 0.3.0](tester-scripts.md)
 - [What testers found in the fixes after release 0.3.0](testers-0.4.0.md)
+- [The promise check of release 0.4.0, at 20,000 payments a second](promise-check-0.4.0.md)
 - [Results for the known limits and leads of release 0.2.0](triage.md)
 - [Unconfirmed leads after the fixes to release 0.2.0](unconfirmed-leads.md)
