@@ -43,7 +43,8 @@ impl BlockSource for ArchiverSource<'_> {
     }
 }
 
-/// The files of all ledger nodes, which a reader reaches without delay.
+/// The files of all ledger nodes, which a reader reaches without delay. They include the backups of segments
+/// that were lost beyond the promised bound, so a missing segment is a loss within it.
 struct AllSegments(Vec<Arc<SegmentStore>>);
 
 impl BlobSource for AllSegments {
@@ -121,7 +122,8 @@ impl Simulation {
     }
 
     pub(crate) fn get_all_segments(&self) -> Arc<dyn BlobSource> {
-        let stores = self.segment_files.values().map(|files| SegmentStore::new(files.clone()));
+        let files = self.segment_files.values().chain(self.segment_backups.values());
+        let stores = files.map(|files| SegmentStore::new(files.clone()));
         Arc::new(AllSegments(stores.collect()))
     }
 

@@ -10,7 +10,7 @@ impl Simulation {
     /// Removes the later half of a crashed node's files, or all of them.
     ///
     /// If `f` other nodes are Byzantine or have lost a disk, nothing promises that a segment survives. A
-    /// last honest copy then moves to `segment_backups`, which no node can read.
+    /// last honest copy then moves to `segment_backups`, which no ledger node can read.
     pub(crate) fn lose_segment_files(&mut self, firm: FirmId, disk_state: DiskState) {
         let files = self.get_segment_files(firm);
         let end = match disk_state {

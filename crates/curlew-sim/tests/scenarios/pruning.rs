@@ -365,6 +365,20 @@ fn downloaded_segment_with_a_changed_signature_or_blob_is_rejected() {
 }
 
 #[test]
+fn listing_is_checked_while_only_a_backup_has_its_segments() {
+    let mut simulation = start_pruning_simulation();
+    complete_payments(&mut simulation);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    complete_payment(&mut simulation, MEMBER);
+    let expected = simulation.request_listing(MEMBER, 0).unwrap();
+    simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Empty));
+    assert_eq!(simulation.request_listing(MEMBER, 0), Some(expected));
+    assert_clean(simulation);
+}
+
+#[test]
 fn last_honest_copy_of_each_segment_restores_all_other_ledger_nodes() {
     let mut simulation = start_pruning_simulation();
     complete_payments(&mut simulation);
