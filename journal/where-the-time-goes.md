@@ -198,3 +198,42 @@ The p50 alone is above the goal of 250 ms for the p99, so the path must lose hop
 
 Questions for separate machines, since one machine of 32 cores is saturated by 35,000 payments a second: does the busiest gateway's `thread_count` make the tail at 20,000 a second,
 do replicas for the busiest members sustain 50,000 and 100,000, what do 2% of voids add to the p99, and what is the p99 at a round trip of 100 ms?
+
+These are single runs of 15 s of commit 5a20d380 on 31 machines, whose hosts withheld up to 66%. They are too noisy to rank the settings.
+
+| load | gateways | p50, ms | p99, ms | stolen from the worst machine |
+| --- | --- | --- | --- | --- |
+| 20,000/s | 8 machines, one thread each | 347 | 738 | 59% |
+| 20,000/s | the same with 4 threads each | 609 | 1,546 | 66% |
+| 20,000/s | 16 machines; 7, 3, 2 and 2 processes for the 4 busiest members | 351 | 561 | 54% |
+| 50,000/s | the same | about 565 | 4,751 to 5,206 in 3 parts; 645 payments had no verdict within 10 s | 60% |
+| 100,000/s | the same | about 2,870 | 19% had no verdict within 10 s | 55% |
+
+**My guess that the one thread is the limit was not confirmed.** With replicas, the tail at 50,000/s was on the machine that lost 60%. At 100,000/s the queues grew on most gateways' machines, while none was over 58% busy.
+[The runs with voids](voids.md) did not decide their question either.
+
+## Commit 1763ee8a
+
+This is the final protocol code of release 0.4.0, with the Byzantine behaviours compiled in, against 05534e60 on 21 machines. These are alternating runs of 20 s at 20,000/s and 30 ms, each on a new network after a warm-up of 7 s.
+Each build ran its own `bench`. No verdict was wrong or missing.
+
+| build | p50, ms | p99, ms | slowest, ms | p99 of the warm-up | nodes running, cores | stolen from the median and the worst machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 05534e60 | 399 | 534 | 808 | 1,026 | 34.1 | 7%, 24% |
+| 1763ee8a | 275 | 360 | 456 | 987 | 23.7 | 7%, 24% |
+| 05534e60 | 400 | 553 | 804 | 863 | 33.4 | 6%, 35% |
+| 1763ee8a | 263 | 322 | 455 | 1,014 | 23.8 | 4%, 19% |
+| 05534e60 | 442 | 816 | 1,263 | 854 | 33.8 | 7%, 35% |
+| 1763ee8a | 269 | 359 | 535 | 1,022 | 24.6 | 7%, 20% |
+
+The p99 is 0.67, 0.58 and 0.44 of the preceding run's. **Only the first pair has equal stolen time, so the p99 is not halved.** The CPU is 0.70 to 0.73 of the baseline's.
+
+| further load, one run each | p50, ms | p99, ms | worst second's p99 | stolen |
+| --- | --- | --- | --- | --- |
+| 25 s; from second 5, a firm is killed, one runs 20% of the time, and an auditor has `wrong-votes` | 304 | 1,034 | 1,483 | 9%, 22% |
+| 3 firms are killed | 436 | 1,168 | 1,483 | 6%, 55% |
+| 2% voids | 291 | 530 | 758 | 7%, 55% |
+| 100 ms for 30 s, from a cold start, since the warm-up did not begin in time | 750 | 5,452 | 8,159 | 8%, 34% |
+
+With the three faults, the onset had a p99 of 852 ms, and the next 12 seconds 360 to 389. The last 5 seconds had 979 to 1,483. I did not find out why; the return of the slow firm is one candidate.
+At 100 ms the backlog of the cold start took 14 s to drain, and 73 payments had no verdict within 10 s. The later seconds had a p99 of 856 to 1,630 ms.
