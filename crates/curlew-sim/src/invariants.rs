@@ -241,18 +241,18 @@ impl Simulation {
         {
             return Some(format!("batch {} is not settled", truth.batch.first_position));
         }
+        let deferred = self.truth.batches.iter().filter(|it| is_deferred(it.1));
+        let deferred = Vec::from_iter(deferred.map(|it| it.0));
         for auditor in self.network().auditors().filter(|&id| self.is_honest(id)) {
             let node = &self.auditors[usize::from(auditor.0)];
             let is_needed = |batch| self.truth.batches.get(batch).is_some_and(|it| !it.is_settled);
-            // A deferred batch can be open without a deal on the disk.
+            // A deferred batch can be open without a deal on the disk, and causes writes.
             let stored = &node.disk().open;
-            let is_unstored = |it: &&&BatchTruth| {
-                is_deferred(it) && !stored.contains_key(&it.batch.first_position)
-            };
-            let max_open_count = stored.len() + unsettled.iter().filter(is_unstored).count();
-            if !(stored.len()..=max_open_count).contains(&node.machine.as_ref()?.open_batch_count())
-                || !stored.keys().all(is_needed)
-                || node.has_unsynced_write()
+            let stored_count = stored.keys().filter(|it| !deferred.contains(it)).count();
+            let expected_counts = stored_count..=stored_count + deferred.len();
+            if !expected_counts.contains(&node.machine.as_ref()?.open_batch_count())
+                || !stored.keys().all(|it| is_needed(it) || deferred.contains(&it))
+                || node.has_unsynced_write() && deferred.is_empty()
             {
                 return Some(format!("{auditor:?} keeps a settled batch open"));
             }
