@@ -50,7 +50,7 @@ impl Simulation {
 
     /// Has a quorum admit the spare `member`, unless the one before it is still pending and could
     /// take its index.
-    pub(crate) fn add_member(&mut self, member: MemberId) {
+    pub fn add_member(&mut self, member: MemberId) {
         if usize::from(member.0) == self.network().member_count() {
             self.approve_motion(&self.create_admission(member, None));
         }

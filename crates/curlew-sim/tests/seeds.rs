@@ -1,7 +1,8 @@
 //! A fixed subset of the seeds, and the planted bugs that show that each check can fail.
 
+use curlew_api::{PaymentState, RefusalReason};
 use curlew_history::Promise::*;
-use curlew_history::{check_history, read_records, write_records};
+use curlew_history::{Event, check_history, read_records, write_records};
 use curlew_sim::Invariant::{self, *};
 use curlew_sim::{PlantedBug, RunResult, run_replicated_seed, run_seed};
 
@@ -177,4 +178,19 @@ fn early_void_is_detected() {
     let mut results =
         (0..12).map(|it| curlew_sim::run_voided_seed(it, Some(PlantedBug::EarlyVoid)));
     assert!(results.any(|it| it.violations.iter().any(|it| it.invariant == History(OneFinality))));
+}
+
+/// A gateway process that is 25 blocks behind resumes two payments to a new member, which another process has queued.
+#[test]
+fn payment_refused_by_a_lagging_replica_as_ineligible_is_never_accepted() {
+    let history = curlew_sim::run_pruned_seed(1_001_239).history;
+    let states = history.iter().filter_map(|record| match &record.event {
+        Event::State { member, payment_id, state } => Some(((member, payment_id), (*state)?)),
+        _ => None,
+    });
+    let refusal = PaymentState::Refused(RefusalReason::MemberNotEligible);
+    for (key, _) in states.clone().filter(|&(_, state)| state == refusal) {
+        let is_accepted = states.clone().any(|it| it.0 == key && it.1.get_position().is_some());
+        assert!(!is_accepted, "payment {key:?} is refused as member_not_eligible and accepted");
+    }
 }

@@ -15,6 +15,8 @@ use crate::submission::pipeline::MAX_PENDING_COUNT;
 use crate::tags::TaggedPayment;
 
 pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's next_position";
+const UNKNOWN_COUNTERPARTY_REASON: &str =
+    "the gateway process lacks the policy version that adds the counterparty";
 
 /// What the admission of one payment does.
 pub(crate) struct CheckedPayment {
@@ -160,12 +162,18 @@ impl Reader<'_> {
         };
         let calendar = &self.ledger.calendar;
         let is_early = |filing: &Filing| (1..filing.first_position).contains(&payment.as_of);
+        let lacks_counterparty = kind == TransactionKind::Payment
+            && usize::from(payment.payment.counterparty.0) >= policy.eligibilities().len();
         let admission = match calendar.check_admission(kind, date) {
             // The window moves, so only the ledger's record of this refusal makes it final.
             Err(BarReason::DateOutsideWindow) if kind == TransactionKind::Payment => Ok(()),
             Err(reason) => Err(reason),
             Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
                 Err(BarReason::TotalsNotFixed)
+            }
+            // The coordinator knows the counterparty, so this process is behind, and another may have the payment.
+            Ok(()) if self.ledger.is_replicated() && lacks_counterparty => {
+                return Err(Rejection::NotReady(UNKNOWN_COUNTERPARTY_REASON));
             }
             Ok(()) => {
                 policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))

@@ -260,3 +260,25 @@ fn refusal_before_a_handover_is_final() {
     simulation.run_for(10_000);
     assert_eq!(count_accepted(&simulation), 0);
 }
+
+#[test]
+fn owner_that_lacks_the_addition_of_a_member_refuses_no_payment_to_it() {
+    let config = Config { replica_count: 3, spare_member_count: 1, ..Config::new(0, 7) };
+    let member_count = config.member_count;
+    let mut simulation = start_replicas_with(config);
+    let mut record = create_payment(&simulation, REPLICAS[1], "new");
+    record.counterparty = simulation.fixture().members.names()[member_count].clone();
+    let ledger_nodes = list_ledger_nodes(&simulation);
+    let fault = simulation.begin_fault(Fault::OneWayPartition(ledger_nodes, vec![REPLICAS[1]]));
+    let get_version =
+        |it: &Simulation| it.get_replica(GATEWAY).unwrap().get_loaded_policy().unwrap().id.version;
+    let version = get_version(&simulation);
+    simulation.add_member(curlew_rules::MemberId(member_count as u8));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| get_version(it) > version));
+    simulation.prefer_replica(Some(GATEWAY));
+    let payment = simulation.submit_record(record);
+    let state = wait_for_state(&mut simulation, payment, Wait::Verdict);
+    assert!(state.get_outcome().is_some(), "the state is {state:?}");
+    simulation.end_fault(fault);
+    assert_clean(simulation);
+}
