@@ -56,3 +56,52 @@ Only the last pair has similar stolen time. The median CPU without distance is 6
 All three profiles are flat, so half needs fewer messages for each block, not faster code.
 
 **Bytes rose from 34.5 to 36.3 KB, above the target of 35.** The likely cause is [the answer key for each batch](latency-tail.md); it was not measured alone.
+
+## Commit 7f7a66bf
+
+The same comparison of plain release builds, on another machine of that kind. No verdict was wrong or missing, and no payment was refused. The new build's idle load waited 35 s,
+for [its slower tick](idle-cost.md#a-slower-tick-on-an-idle-ledger), and the baseline's 5 s.
+
+| commit | idle cores | 580/s | 580/s, cores | 20,000/s | CPU, µs | KB | 20,000/s at 30 ms | CPU, µs | 400/s at 30 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 05534e60 | 2.02 | 85 / 112 (2) | 9.8 | 1,073 / 4,317 (35) | 1,459 | 52.6 | 1,036 / 1,819 (1) | 1,502 | 297 / 329 (0) |
+| 7f7a66bf | 0.37 | 48 / 76 (0) | 6.2 | 106 / 247 (11) | 1,005 | 34.7 | 261 / 321 (0) | 954 | 203 / 234 (0) |
+| 05534e60 | 1.57 | 82 / 110 (0) | 8.6 | 439 / 982 (4) | 1,406 | 53.9 | 1,297 / 4,051 (24) | 1,599 | 299 / 332 (1) |
+| 7f7a66bf | 0.35 | 48 / 76 (0) | 6.2 | 108 / 166 (6) | 1,013 | 34.8 | 275 / 332 (1) | 1,045 | 205 / 237 (0) |
+| 05534e60 | 1.80 | 84 / 111 (1) | 9.5 | 641 / 1,882 (13) | 1,438 | 54.1 | 1,097 / 2,111 (2) | 1,529 | 299 / 335 (0) |
+| 7f7a66bf | 0.35 | 46 / 74 (0) | 5.8 | 99 / 157 (5) | 952 | 34.7 | 265 / 327 (1) | 994 | 203 / 233 (0) |
+
+The median CPU is 70% of the baseline's without distance and 65% at 30 ms. **Half the CPU and a p99 of 250 ms at 30 ms are both missed.** Bytes are under 35 KB again.
+In the two pairs with similar stolen time at 30 ms, the p99 is 0.15 and 0.18 of the baseline's, which saturates this machine. At 400/s it is 0.70.
+
+## Against the first working version
+
+Commit 6139ea6 against 1763ee8a, in alternation. Later commits changed only the marks of screening keys and tests. Both builds had 16 codegen units and no link-time optimization.
+Each run had a new cluster with 400,000 listed keys, and no distance, which 6139ea6 cannot emulate. After a warm-up of 3 s at 5,000/s, it ran
+`curlew bench --screening-keys 12 --timeout 20` for 4 s at 5,000/s and for 10 s at 20,000/s. No verdict was wrong.
+
+| commit | 5,000/s | CPU, µs | KB | 20,000/s | audited a second | missing; refused, of 200,000 | CPU, µs | KB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6139ea6 | 1,696 / 3,287 (37) | 6,704 | 95.8 | 20,283 / 32,915 (282) | 2,055 | 111,523; 3,131 | 11,615 | 321.3 |
+| 1763ee8a | 99 / 178 (21) | 3,324 | 48.4 | 842 / 2,605 (69) | 18,426 | 0; 0 | 1,198 | 36.7 |
+| 6139ea6 | 1,577 / 3,244 (31) | 6,447 | 96.6 | 18,121 / 26,116 (165) | 3,734 | 66,931; 3,880 | 6,694 | 222.1 |
+| 1763ee8a | 82 / 158 (9) | 3,102 | 55.2 | 535 / 1,066 (59) | 19,327 | 0; 0 | 1,162 | 37.2 |
+| 6139ea6 | 1,584 / 3,123 (43) | 6,334 | 95.5 | 20,054 / 28,901 (240) | 2,761 | 91,144; 6,537 | 8,608 | 284.2 |
+| 1763ee8a | 108 / 209 (24) | 3,310 | 55.5 | 630 / 1,167 (77) | 19,304 | 0; 0 | 1,137 | 37.3 |
+
+This host withheld about a fifth of the processors' time from both builds, so the latencies are not those of a quiet machine. The first version saturates it even at 5,000/s, with 3,354 to 3,466 audited a second.
+The new one audits at least 5.6 times that, and takes half of the CPU for a payment at 5,000/s. The first version's costs at 20,000/s are those of an overload.
+
+After each run of 1763ee8a, `benchmarks/commands.sh` timed the commands on a new cluster, with 88, 62 and 72 s stolen. Times are in seconds.
+
+| command | one item | large input |
+| --- | --- | --- |
+| `cluster up` | | 4.90, 4.90, 4.93 |
+| `policy set`, 400,000 keys | | 6.85, 6.64, 7.02 |
+| `check`, 300,000 rows | 0.47, 0.11, 0.16 | 7.56, 7.58, 11.34 |
+| `submit --wait`, those rows | 0.21, 0.18, 0.19 | 13.89, 12.88, 13.27 |
+| `verdicts`, those rows | 0.14, 0.14, 0.14 | 1.57, 1.71, 1.65 |
+| `certificate`, 1,000 | 0.15, 0.15, 0.15 | 9.41, 9.15, 9.65 |
+| `verify`, 1,000 | 0.02, 0.02, 0.02 | 0.41, 0.43, 0.42 |
+
+The 1,000 certificates took longer than [the 5.1 s on a smaller network](compliance-queries.md#times-of-queries-and-advices). I did not look for the cause.

@@ -59,6 +59,34 @@ The 32-core host was nearly saturated: the nodes took 27 to 28 cores. No verdict
 The target is 5%. The median CPU rose by 2.8%. The median p99 rose by 8% and its mean fell by 2%, while the runs without voids differ by 22%, so these runs
 cannot decide that target. In the simulator, a breach shows within 2 s of its payment becoming final, in one run each with a window of 15 and 30 s.
 
+The following runs alternate in the same way, at 20,000/s and 30 ms. On one machine they last 20 s. Commit 5a20d380 had no LTO, and 7f7a66bf is the plain release build.
+
+| commit | p50, p99 ms without | with 2% | CPU µs without | with 2% | stolen s |
+| --- | --- | --- | --- | --- | --- |
+| 5a20d380 | 608, 1,421 | 417, 716 | 1,334 | 1,267 | 8, 15 |
+| 5a20d380 | 370, 602 | 363, 844 | 1,252 | 1,267 | 4, 3 |
+| 5a20d380 | 331, 504 | 355, 603 | 1,216 | 1,250 | 1, 1 |
+| 5a20d380 | 298, 389 | 308, 512 | 1,148 | 1,181 | 0, 0 |
+| 7f7a66bf | 265, 327 | 268, 335 | 973 | 1,006 | 1, 0 |
+| 7f7a66bf | 273, 335 | 287, 477 | 1,038 | 1,116 | 1, 1 |
+| 7f7a66bf | 260, 312 | 266, 340 | 949 | 1,006 | 0, 0 |
+
+At 7f7a66bf the p99 rose by 2, 42 and 9%, and the CPU by 3, 8 and 6%. **Two of the three pairs miss the target of 5% for both,** although the medians differ by only 4 and 3%.
+The p99 rose in all five pairs with at most 1 s stolen. The run with voids was always the second.
+
+A void is faster than a payment. Its p50 was 154 to 192 ms at 5a20d380, and 141, 149 and 140 ms at 7f7a66bf, with a p99 of 186, 230 and 182. There all 8,000 voids of each run were in time, and no verdict was wrong or missing.
+
+On 21 machines, runs of 30 s at 5a20d380 without LTO decided nothing, because the hosts withheld too much.
+
+| run | p50 ms | p99 ms | cores | stolen from the median and the worst machine |
+| --- | --- | --- | --- | --- |
+| none | 345 | 1,371 | 28.0 | 11%, 46% |
+| 2%; 100 payments passed the timeout of 10 s | 478 | 4,141 | 30.2 | 17%, 58% |
+| none | 307 | 460 | 24.9 | 7%, 51% |
+| 2% | 394 | 656 | 28.2 | 11%, 57% |
+| none; it did not start in time | | | | |
+| 2%, without a warm-up | 385 | 1,664 | 28.4 | 18%, 49% |
+
 ### Removed defences
 
 One build had a switch for each of 34 defences of voids and returns, in the ledger, the gateway, the index, certificates and advices. The existing tests failed for 24.
@@ -78,7 +106,7 @@ member's: 84 and 168 queries against 7 with the leaks.
 
 ## Open
 
-- The p99 with voids needs a host that is not saturated.
+- Voids miss their target for the p99 and the CPU in most quiet pairs. The cause was not traced.
 - A batch is unsettled for segments until its window ends, so a mix of voidable and other members fragments the chunks of a segment. The cost is not measured.
 - The traffic tests compare the kinds and counts of frames, not their times.
 - Nobody but the author has followed the gated flow of the member guide.
