@@ -89,8 +89,8 @@ Each run had a new cluster with 400,000 listed keys, and no distance, which 6139
 | 6139ea6 | 1,584 / 3,123 (43) | 6,334 | 95.5 | 20,054 / 28,901 (240) | 2,761 | 91,144; 6,537 | 8,608 | 284.2 |
 | 1763ee8a | 108 / 209 (24) | 3,310 | 55.5 | 630 / 1,167 (77) | 19,304 | 0; 0 | 1,137 | 37.3 |
 
-This host withheld about a fifth of the processors' time from both builds, so the latencies are not those of a quiet machine. The first version saturates it even at 5,000/s, with 3,354 to 3,466 audited a second.
-The new one audits at least 5.6 times that, and takes half of the CPU for a payment at 5,000/s. The first version's costs at 20,000/s are those of an overload.
+This host withheld about a fifth of the CPU time that either build asked for, so the latencies are not those of a quiet machine. The first version saturates it even at 5,000/s, with 3,354 to 3,466 audited a second.
+The new one audits at least 5.3 times that at 20,000/s, and takes half of the CPU for a payment at 5,000/s. The first version's costs at 20,000/s are those of an overload.
 
 After each run of 1763ee8a, `benchmarks/commands.sh` timed the commands on a new cluster, with 88, 62 and 72 s stolen. Times are in seconds.
 
