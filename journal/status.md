@@ -4,44 +4,49 @@ The baseline is 05534e60, release 0.3.0. Every figure is for 12 keys a payment a
 
 ## Targets
 
-Commit 6daefc9e against the baseline, in 3 alternating runs [on one machine](cost-at-12-keys.md#commit-6daefc9e) and
-[on 21](where-the-time-goes.md#commit-6daefc9e), unless a row says otherwise.
+The figures are from 3 alternating runs [on one machine](cost-at-12-keys.md#commit-7f7a66bf) or [on 21](where-the-time-goes.md#commit-1763ee8a), unless a row says otherwise.
 
-| target | goal | baseline | now |
-| --- | --- | --- | --- |
-| p99 at 20,000/s and 30 ms, on separate, mostly quiet machines | half; 250 ms | 608, 588, 754 ms | 399, 357, 589 ms: 0.61 to 0.78 times |
-| the same on one machine, which the baseline saturates | | 1,473 ms with similar stolen time | 334 to 341 ms |
-| p50 at 400/s and 30 ms | 210 ms | 297 to 310 ms | 202 to 204 ms |
-| p50 at 400/s and 100 ms | 625 ms | | [613 to 615 ms](deferred-notarize.md), at an earlier commit |
-| p99 with a firm down and one slow, without the liar | 1.25 times | | 653 ms, or 1.6 times the median, with the onset; one run. 451 ms at 510d02e2. |
-| the worst second when 3 firms fail | 1 s | | 983 ms; one run. 1,098 ms at 510d02e2. |
-| CPU for a payment at 20,000/s, median | half | 1,423 µs | 955 µs, or 67%, as at df79f6f9 |
-| bytes on all links, median | 35 KB | 53.5 KB | 36.3 KB; df79f6f9 met the goal with 34.5 |
-| cores when idle; at 580/s | 0.3; 3.5 | 1.64; 9.1 | 0.55; 6.2 |
-| p99 of admitted payments at 3 times the capacity | 1 s | | [1.3 to 2.1 s](overload.md) in the simulator, at an earlier commit |
-| 100,000/s | | | Not reached. At 50,000/s, the busiest member's single-threaded gateway fell behind. |
-| resharing: rate, CPU and bytes, against its parent commit | 2 times; 60%; 60% | | [1.28 times; 71%; 58%](resharing-sums.md), not measured again |
-| the payments' p99 beside a refresh | 1.25 times | | [1.7 times](resharing-pace.md); one run |
-| CPU and p99 with 2% voids | 5% more | | [2.8% more CPU](voids.md); a saturated host hid the p99 |
-| the longest gap in a rolling upgrade | 5 s | a stop | 0.4 to 1.9 s with 8 firms at 50/s, at an earlier commit |
+| target | goal | baseline | now | met |
+| --- | --- | --- | --- | --- |
+| p99 at 20,000/s and 30 ms, on separate machines | half; 250 ms | 534, 553, 816 ms | 360, 322, 359 ms; 0.67 times at equal stolen time | no |
+| the same on one machine, which the baseline saturates | | 1,819 to 4,051 ms | 321 to 332 ms | |
+| the same at 100 ms | 1 s | | 5,452 ms from a cold start, and 856 to 1,630 ms for each later second; one run | no |
+| p50 at 400/s and 30 ms | 210 ms | about 300 ms | 203 to 205 ms | yes |
+| p50 at 400/s and 100 ms | 625 ms | | [613 to 615 ms](deferred-notarize.md), at an earlier commit | yes |
+| p99 with a firm down, one slow and a liar | 1.25 times | | 1,034 ms, or 2.9 times; one run, with a late spike of unknown cause | no |
+| the worst second when 3 firms fail | 1 s | | 1,483 ms on busy hosts; one run. 983 ms at 6daefc9e. | no |
+| CPU for a payment at 20,000/s | half | 1,438 µs | 1,005 µs, or 70%; 65% at 30 ms | no |
+| bytes on all links | 35 KB | 53.9 KB | 34.7 KB | yes |
+| CPU with 1,000,000 listed keys | 15% more | | [16 to 20% more](profile-guided-build.md#1000000-listed-keys) | no |
+| cores when idle; at 580/s | 0.3; 3.5 | 1.8; 9.1 | 0.35 after 30 s without payments; about 6 | no |
+| p99 of admitted payments at 3 times the capacity | 1 s | | [1.3 to 2.1 s](overload.md) in the simulator, at an earlier commit | no |
+| 100,000/s | | | [Not sustained](where-the-time-goes.md#more-threads-and-processes-for-the-busiest-members), nor 50,000/s, on busy hosts | no |
+| resharing: rate, CPU and bytes | 2 times; 60%; 60% | | [1.5 to 1.6 times; 50%; 54%](resharing-pace.md#an-idle-refresh-against-release-030) in the quiet pair | not the rate |
+| replacing an auditor of 175 million rows | 10 minutes | | 21 minutes, [extrapolated from 2 million](resharing-volume.md) | no |
+| the payments' p99 beside a refresh | 1.25 times | | [1.7 times](resharing-pace.md); one run at an earlier commit | no |
+| p99 and CPU with 2% voids | 5% more | | [2, 42 and 9%; 3, 8 and 6%](voids.md) | no |
+| a file's share of 20, 100 and 1,000 Mbit/s | 80% | | [99, 97 and 94%](congestion-control.md#the-links-share-on-processes); 70% of 1,000 without segmentation offload | with offload |
+| the longest gap in a rolling upgrade | 5 s | a stop | 373 ms in two runs on a small cluster; the test reports it and does not assert it | yes |
 
-**Bottlenecks.** The p50 of 290 ms is above the goal, so the path must lose hops. The tail is the busiest member's one gateway thread. Every role's CPU profile is flat, so half needs fewer messages for each block.
+**Bottlenecks.** The p50 of 265 ms is above the goal for the p99, and [no stage dominates](serial-work.md), so the path must lose hops. Every role's CPU profile is flat, so half needs fewer messages for each block.
+An optional [profile-guided build](profile-guided-build.md) saved 4 to 20% at 580/s, and is not measured at 20,000/s.
 
 ## Open
 
 | area | next steps |
 | --- | --- |
-| faults | [Known issues](../docs/known-issues.md): none loses data. K1 is a marked miss. K3 and K4 are false fails on ambiguous names that the verdict does not mark. [One seed's failure](bugs/0.4.0/unreproduced-omission.md) is not reproduced. 80% of the link is shown only in the simulator. |
-| leads without a test | An emptied gateway answered certificate requests with 503 after 30 s, perhaps [a regression](testers-0.4.0.md). Four consensus fault tests once timed out together on an overloaded machine. `restarts_under_load_are_never_a_loss` has a coverage count that depends on timing. Relayed votes may amplify an overload. |
-| latency | A cold start has a p99 of 1.1 to 1.5 s, against the baseline's 0.9 to 1.1. Not measured: 100 ms at 20,000/s, 30 minutes of load, the worst member, the liar on separate machines, more threads for the busiest gateway. |
-| cost | Bring the bytes back under 35 KB. Gateways still verify votes, the archiver still replays, and the list is still scanned in each block. Admission by delay had no paper review. The interfaces are not timed. |
-| changes without their own gain on processes | The window's half-life, the skip of disconnected leaders, early substitutes for disconnected holders, the witness's index and longer wait for reports, ring's cipher, and holders' wait for confirmations. |
-| mechanisms that lack a step | The simulator runs neither the check of returns nor the votes to notarize without a sync. The witness's wait, aligned timers, holders' wait for confirmations and the changes to readiness had no paper review. No tester ran the leaver's census or the skip of leaders. Many new unit tests were not seen to fail. |
-| upgrades | A tester followed the procedure, but not on 112 nodes. [11 version checks](protocol-versions.md) fail no test when inverted, and about 30 replicated timeouts are outside the table. |
-| volume | [What remains](long-history.md#remains): the run with 175 million rows, a tool for long histories, a cheaper re-audit. The figures for ten years are extrapolated. An idle refresh moved only 34,500 rows a second on 21 machines. |
-| voids | Built, with returns and ISO 20022 in the API. The p99 with voids needs an unsaturated host. A pacs.004 without a UETR [needs the advice's id](returns.md). |
+| faults | [Known issues](../docs/known-issues.md): none loses data or is an unmarked wrong answer. K1 is a marked miss, K5, K6, K8 and K14 are late daily verdicts, and K15 is a miss of `diagnose`. False fails on ambiguous names are [marked](ambiguous-matches.md), but only as `unclassified` in lookups, listings and re-audits. Five scripts of 0.3.0's faults need 10 firms in place of their 7 to 9. |
+| leads without a test | The history checker misses [a permanent refusal that is followed by an acceptance](bugs/0.4.0/stale-refusal-of-a-new-member.md). `TimelyExposure` demands too much while seals are missing. With a liar, the loss of another firm fails attempts of 3 checkpoints in a row. A gateway that followed the blocks took 22.6 s for 64 concurrent certificates. Four consensus tests once timed out on an overloaded machine, and [one seed's failure](bugs/0.4.0/unreproduced-omission.md) is not reproduced. Relayed votes may amplify an overload. |
+| latency | A cold start has a p99 of about 1 s. Not measured: 30 minutes of load, the worst member and the p99.99. |
+| cost | Gateways still verify votes, the archiver still replays, and the list is still scanned in each block; each is 1 to 3%. |
+| changes without alternating runs of their own | The window's half-life, the skip of disconnected leaders, early substitutes, the witness's index and longer wait, ring's cipher, and holders' wait for confirmations. [Three changes to the gateway's threads](serial-work.md) have only estimates near their standard error. |
+| mechanisms that lack a step | The simulator runs neither the check of returns nor the votes to notarize without a sync. Admission by delay, the witness's wait, aligned timers, holders' wait and the changes to readiness had no paper review. Kept exclusions of dealers were reviewed only as a diff. No tester ran the deferral of payments to a new member. |
+| upgrades | [4 of 262 mutants](protocol-versions.md) of the version checks fail no test: one is equivalent, and three differ only before the switch. The ledger's timeouts are pinned by a test, and are not in the table of versions. |
+| volume | [What remains](long-history.md#remains): the run with 175 million rows, a tool for long histories, a cheaper re-audit. The figures for ten years are extrapolated. Rows that no checkpoint has covered move at 20,000 a second. |
+| voids | Find why voids raise the p99; the more frequent checkpoints are a candidate. A pacs.004 without a UETR [needs the advice's id](returns.md). |
 | evidence | Not started. |
-| structure | Not done: `ReadView`, the gateway's import cycles, the cut of the manual (93,000 words; the README has 785), a reviewer's trace, `cargo install --git`. |
-| final check | [Some checks](testers-0.4.0.md#checks-that-curlew-history-lacked) are not in the repository. No history was checked at 20,000/s. Of 1,340 new seeds in 6 modes, one failed: K11, which has that seed as its test and no scripted scenario yet. Its cause is inferred from the history, and may be a check that is stricter than the promise. [Seven groups of tests](changed-tests-review-0.4.0.md) are weaker than before, after a review; the latest are the margin of `configured_uplink_rate_orders_a_burst_*` and the bound on a witness's wait. |
+| structure | [The counts](gateway-parts.md): timing constants rose from 342 to 384, and 21 import cycles remain in other crates. Four components have no `TimerTable`, and short branches for earlier releases are outside `compat`. The manual has 60,000 words. |
+| final check | [Five histories at 20,000/s](promise-check-0.4.0.md) have no violation; the last preceded the fix for new members and the stricter marks. 1,500 new seeds ran in each of 6 modes at 1763ee8a. Four failed: one for that bug, and three for errors of the simulator, all fixed. The demo ran on 2 cores without root, but the tests did not run on 2 cores. [Several tests](changed-tests-review-0.4.0.md) are weaker than before, after a review. |
 
-A change of the protocol redraws every simulated committee. Run `jobs`, `scenarios` and `seeds` after the last rebase. `checkpoint::slow_links` has thin margins.
+A change of the protocol redraws every simulated committee. Run `jobs`, `scenarios` and `seeds` after the last rebase. `checkpoint::slow_links` and
+`restarted_auditor_becomes_ready_although_it_is_suspended_as_slow` have thin margins.

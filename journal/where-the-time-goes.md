@@ -235,5 +235,5 @@ The p99 is 0.67, 0.58 and 0.44 of the preceding run's. **Only the first pair has
 | 2% voids | 291 | 530 | 758 | 7%, 55% |
 | 100 ms for 30 s, from a cold start, since the warm-up did not begin in time | 750 | 5,452 | 8,159 | 8%, 34% |
 
-With the three faults, the onset had a p99 of 852 ms, and the next 12 seconds 360 to 389. The last 5 seconds had 979 to 1,483. I did not find out why; the return of the slow firm is one candidate.
+With the three faults, the onset had a p99 of 852 ms, and the next 12 seconds 360 to 389. The last 5 seconds had 979 to 1,483. I did not find out why; the return of the slow firm is one candidate. I did not read the liar's log to confirm its lies.
 At 100 ms the backlog of the cold start took 14 s to drain, and 73 payments had no verdict within 10 s. The later seconds had a p99 of 856 to 1,630 ms.
