@@ -33,6 +33,8 @@ pub(crate) struct AuditorNode {
     /// The requests that wait for the commit in progress.
     store_requests: Vec<StoreRequest>,
     is_committing: bool,
+    /// The last time at which it had no unsynced write.
+    pub synced_ms: u64,
     /// No commit finishes before this time.
     stall_end_ms: u64,
     /// When the disk was last replaced by an old or empty one.
@@ -65,6 +67,7 @@ impl AuditorNode {
             writer: StoreWriter::new(SimulatedStore::create_empty(id)),
             store_requests: Vec::new(),
             is_committing: false,
+            synced_ms: 0,
             stall_end_ms: 0,
             disk_loss_ms: None,
             loss_height: None,
@@ -328,6 +331,9 @@ impl Simulation {
         node.job_queue.push_inputs(machine.poll_job_inputs());
         if node.is_committing {
             return;
+        }
+        if !node.has_unsynced_write() {
+            node.synced_ms = self.scheduler.now_ms;
         }
         for request in node.store_requests.drain(..) {
             node.writer.handle_request(request).expect(MEMORY_CANNOT_FAIL);

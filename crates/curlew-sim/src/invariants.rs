@@ -241,20 +241,26 @@ impl Simulation {
         {
             return Some(format!("batch {} is not settled", truth.batch.first_position));
         }
-        let deferred = self.truth.batches.iter().filter(|it| is_deferred(it.1));
-        let deferred = Vec::from_iter(deferred.map(|it| it.0));
+        let deferred = Vec::from_iter(self.truth.batches.values().filter(|it| is_deferred(it)));
         for auditor in self.network().auditors().filter(|&id| self.is_honest(id)) {
             let node = &self.auditors[usize::from(auditor.0)];
-            let is_needed = |batch| self.truth.batches.get(batch).is_some_and(|it| !it.is_settled);
-            // A deferred batch can be open without a deal on the disk, and causes writes.
-            let stored = &node.disk().open;
-            let stored_count = stored.keys().filter(|it| !deferred.contains(it)).count();
-            let expected_counts = stored_count..=stored_count + deferred.len();
-            if !expected_counts.contains(&node.machine.as_ref()?.open_batch_count())
-                || !stored.keys().all(|it| is_needed(it) || deferred.contains(&it))
-                || node.has_unsynced_write() && deferred.is_empty()
+            let machine = node.machine.as_ref()?;
+            let stored = node.disk().open.keys().map(|batch| self.truth.batches.get(batch));
+            let stored = Vec::from_iter(stored.filter(|it| !it.is_some_and(&is_deferred)));
+            // A deferred batch can be open without a deal on the disk, until the auditor sees it settled.
+            let is_open =
+                |it: &&&BatchTruth| it.settled_height.is_none_or(|it| it > machine.height());
+            let max_open_count = stored.len() + deferred.iter().filter(is_open).count();
+            // Deferred batches can keep the disk busy, but every write from before the first must be synced.
+            let has_overdue_write = node.has_unsynced_write()
+                && deferred.iter().all(|it| it.ordered_ms > node.synced_ms);
+            if !(stored.len()..=max_open_count).contains(&machine.open_batch_count())
+                || !stored.iter().all(|it| it.is_some_and(|it| !it.is_settled))
             {
                 return Some(format!("{auditor:?} keeps a settled batch open"));
+            }
+            if has_overdue_write {
+                return Some(format!("{auditor:?} has an unsynced write"));
             }
         }
         let members = self.list_honest_members();

@@ -31,6 +31,8 @@ pub struct BatchTruth {
     /// Whether the ledger has dropped the batch from its state.
     pub is_settled: bool,
     pub(crate) ordered_ms: u64,
+    /// The height of the first block that settled it.
+    pub(crate) settled_height: Option<u64>,
     /// The accepted transactions that closed with 6 holders, by the auditor that is missing.
     missing: Vec<(AuditorId, IndexSet)>,
 }
@@ -107,7 +109,9 @@ impl Truth {
                 }
                 // A faulty auditor's vote on any earlier position makes the ledger repeat this event.
                 Event::Settled { batch } if self.batches.contains_key(batch) => {
-                    self.get_batch(*batch).is_settled = true
+                    let truth = self.get_batch(*batch);
+                    truth.is_settled = true;
+                    truth.settled_height.get_or_insert(block.certified.result.header.height);
                 }
                 _ => {}
             }
@@ -137,6 +141,7 @@ impl Truth {
             is_closed: false,
             is_settled: false,
             ordered_ms: now_ms,
+            settled_height: None,
             missing: Vec::new(),
         };
         self.batches.insert(batch.first_position, truth);

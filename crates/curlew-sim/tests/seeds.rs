@@ -66,6 +66,12 @@ fn slow_and_busy_hosts_keep_every_invariant() {
     }
 }
 
+/// A cheater's batches keep the auditors' slow disks busy until the timeout of quiescence.
+#[test]
+fn writes_for_a_cheaters_latest_batches_are_no_violation_of_quiescence() {
+    assert_eq!(curlew_sim::run_slow_seed(1000879).violations, []);
+}
+
 #[test]
 fn update_is_never_older_than_an_earlier_lookup() {
     for seed in [2711, 2995, 8020, 9105] {

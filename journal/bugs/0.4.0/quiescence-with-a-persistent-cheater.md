@@ -13,3 +13,16 @@ Everything still has to finish within 65 s, except a cheater's batches from the 
 | --- | --- |
 | `cheater_that_always_has_an_open_batch_is_no_violation_of_quiescence` | It fails with the old check. |
 | `persistent_cheater_hides_no_unsettled_batch_of_its_own` | With corrupted answers, the cheater's first batch is still reported at 65 s. |
+
+## The auditors' part of the check
+
+Seed 1000879 has the same cause (`inconsistent-shares`), and the change above fixed it with `--voids`, `--replicas` and `--upgrade`. With `--slow-hosts` it then reported `AuditorId(0) keeps a settled batch open`.
+The check still required an instant at which no auditor had an unsynced write or a settled batch. With about 4 batches a second from the cheater and syncs of up to 200 ms, some auditor always had one. In the last 7 s, every settled batch on a disk was a deferred one.
+
+A deferred batch may now stay on a disk, and in memory until the auditor has processed the block that settled it. A disk may have an unsynced write only if it was fully synced after the first deferred batch was ordered. The check with the paused cheater has no exceptions.
+
+| test | shows |
+| --- | --- |
+| `writes_for_a_cheaters_latest_batches_are_no_violation_of_quiescence` | The seed, which fails with the earlier check. |
+| `persistent_cheater_hides_no_settled_batch_on_a_disk` | A skipped erasure is still reported at 65 s. |
+| `persistent_cheater_hides_no_disk_that_stalls_past_the_timeout` | A sync that takes 70 s is still reported at 65 s. |

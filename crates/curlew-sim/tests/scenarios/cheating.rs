@@ -73,7 +73,14 @@ fn member_cannot_pin_an_old_policy() {
 
 /// Returns a simulation whose cheater repeats refused payments without end, in batches that overlap.
 fn start_with_persistent_cheater(planted_bug: Option<PlantedBug>) -> Simulation {
-    let faulty_members = [(MEMBER, MemberBehaviour::OldChallenge)].into();
+    start_with_repeated_payments(MemberBehaviour::OldChallenge, planted_bug)
+}
+
+fn start_with_repeated_payments(
+    behaviour: MemberBehaviour,
+    planted_bug: Option<PlantedBug>,
+) -> Simulation {
+    let faulty_members = [(MEMBER, behaviour)].into();
     let mut simulation =
         start_simulation(Config { faulty_members, planted_bug, ..Config::new(0, 7) });
     for _ in 0..4 {
@@ -98,6 +105,32 @@ fn persistent_cheater_hides_no_unsettled_batch_of_its_own() {
     let expected = format!("at {} ms, batch 1 is not settled", simulation.now_ms() + 65_000);
     let violation = simulation.finish().violations.swap_remove(0);
     assert_eq!((violation.invariant, violation.description), (Invariant::Quiescence, expected));
+}
+
+#[test]
+fn persistent_cheater_hides_no_settled_batch_on_a_disk() {
+    let simulation = start_with_repeated_payments(
+        MemberBehaviour::InconsistentShares,
+        Some(PlantedBug::SkippedErasure),
+    );
+    let expected =
+        format!("at {} ms, AuditorId(0) keeps a settled batch open", simulation.now_ms() + 65_000);
+    assert_eq!(get_first_quiescence_violation(simulation), expected);
+}
+
+#[test]
+fn persistent_cheater_hides_no_disk_that_stalls_past_the_timeout() {
+    let mut simulation = start_with_persistent_cheater(None);
+    // The stall ends within the 15 s for which the cheater would be paused.
+    simulation.stall_disk(AuditorId(0), 70_000);
+    let expected =
+        format!("at {} ms, AuditorId(0) has an unsynced write", simulation.now_ms() + 65_000);
+    assert_eq!(get_first_quiescence_violation(simulation), expected);
+}
+
+fn get_first_quiescence_violation(simulation: Simulation) -> String {
+    let mut violations = simulation.finish().violations.into_iter();
+    violations.find(|it| it.invariant == Invariant::Quiescence).unwrap().description
 }
 
 #[test]
