@@ -35,18 +35,18 @@ An optional [profile-guided build](profile-guided-build.md) saved 4 to 20% at 58
 
 | area | next steps |
 | --- | --- |
-| faults | [Known issues](../docs/known-issues.md): none loses data or is an unmarked wrong answer. K1 is a marked miss, K5, K6, K8 and K14 are late daily verdicts, and K15 is a miss of `diagnose`. False fails on ambiguous names are [marked](ambiguous-matches.md), but only as `unclassified` in lookups, listings and re-audits. Five scripts of 0.3.0's faults need 10 firms in place of their 7 to 9. |
+| faults | [Known issues](../docs/known-issues.md): none loses data or is an unmarked wrong answer. K1 is a marked miss, K5, K6, K8 and K14 are late daily verdicts, K15 is a miss of `diagnose`, and K18 a needless omission in a repair. False fails on ambiguous names are [marked](ambiguous-matches.md), but only as `unclassified` in lookups, listings and re-audits. Five scripts of 0.3.0's faults need 10 firms in place of their 7 to 9. |
 | leads without a test | The history checker misses [a permanent refusal that is followed by an acceptance](bugs/0.4.0/stale-refusal-of-a-new-member.md). `TimelyExposure` demands too much while seals are missing. With a liar, the loss of another firm fails attempts of 3 checkpoints in a row. A gateway that followed the blocks took 22.6 s for 64 concurrent certificates. Four consensus tests once timed out on an overloaded machine, and [one seed's failure](bugs/0.4.0/unreproduced-omission.md) is not reproduced. Relayed votes may amplify an overload. |
 | latency | A cold start has a p99 of about 1 s. Not measured: 30 minutes of load, the worst member and the p99.99. |
 | cost | Gateways still verify votes, the archiver still replays, and the list is still scanned in each block; each is 1 to 3%. |
 | changes without alternating runs of their own | The window's half-life, the skip of disconnected leaders, early substitutes, the witness's index and longer wait, ring's cipher, and holders' wait for confirmations. [Three changes to the gateway's threads](serial-work.md) have only estimates near their standard error. |
 | mechanisms that lack a step | The simulator runs neither the check of returns nor the votes to notarize without a sync. Admission by delay, the witness's wait, aligned timers, holders' wait and the changes to readiness had no paper review. Kept exclusions of dealers were reviewed only as a diff. No tester ran the deferral of payments to a new member. |
-| upgrades | [4 of 262 mutants](protocol-versions.md) of the version checks fail no test: one is equivalent, and three differ only before the switch. The ledger's timeouts are pinned by a test, and are not in the table of versions. |
+| upgrades | [4 of 262 mutants](protocol-versions.md) of the version checks fail no test: one only scans more, and three differ only before the switch. The ledger's timeouts are pinned by a test, and are not in the table of versions. |
 | volume | [What remains](long-history.md#remains): the run with 175 million rows, a tool for long histories, a cheaper re-audit. The figures for ten years are extrapolated. Rows that no checkpoint has covered move at 20,000 a second. |
 | voids | Find why voids raise the p99; the more frequent checkpoints are a candidate. A pacs.004 without a UETR [needs the advice's id](returns.md). |
 | evidence | Not started. |
 | structure | [The counts](gateway-parts.md): timing constants rose from 342 to 384, and 21 import cycles remain in other crates. Four components have no `TimerTable`, and short branches for earlier releases are outside `compat`. The manual has 60,000 words. |
-| final check | [Five histories at 20,000/s](promise-check-0.4.0.md) have no violation; the last preceded the fix for new members and the stricter marks. 1,500 new seeds ran in each of 6 modes at 1763ee8a. Four failed: one for that bug, and three for errors of the simulator, all fixed. The demo ran on 2 cores without root, but the tests did not run on 2 cores. [Several tests](changed-tests-review-0.4.0.md) are weaker than before, after a review. |
+| final check | [Five histories at 20,000/s](promise-check-0.4.0.md) have no violation; the last preceded the fix for new members and the stricter marks. In each of 6 modes, 1,500 new seeds ran at 1763ee8a and 500 at 5d62390d. Five failed: one for that bug and three for errors of the simulator, all fixed, and K18, which has its seed as its test and no scripted scenario. The demo ran on 2 cores without root, but the tests did not run on 2 cores. [Several tests](changed-tests-review-0.4.0.md) are weaker than before, after a review. |
 
 A change of the protocol redraws every simulated committee. Run `jobs`, `scenarios` and `seeds` after the last rebase. `checkpoint::slow_links` and
 `restarted_auditor_becomes_ready_although_it_is_suspended_as_slow` have thin margins.
