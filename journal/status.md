@@ -46,7 +46,7 @@ An optional [profile-guided build](profile-guided-build.md) saved 4 to 20% at 58
 | voids | Find why voids raise the p99; the more frequent checkpoints are a candidate. A pacs.004 without a UETR [needs the advice's id](returns.md). |
 | evidence | Not started. |
 | structure | [The counts](gateway-parts.md): timing constants rose from 342 to 384, and 21 import cycles remain in other crates. Four components have no `TimerTable`, and short branches for earlier releases are outside `compat`. The manual has 60,000 words. |
-| final check | [Five histories at 20,000/s](promise-check-0.4.0.md) have no violation; the last preceded the fix for new members and the stricter marks. In each of 6 modes, 1,500 new seeds ran at 1763ee8a and 500 at 5d62390d. Five failed: one for that bug and three for errors of the simulator, all fixed, and K18, which has its seed as its test and no scripted scenario. The demo ran on 2 cores without root, but the tests did not run on 2 cores. [Several tests](changed-tests-review-0.4.0.md) are weaker than before, after a review. |
+| final check | [Five histories at 20,000/s](promise-check-0.4.0.md) have no violation; the last preceded the fix for new members and the stricter marks. In each of 6 modes, 1,500 new seeds ran at 1763ee8a and 500 at 5d62390d. Five failed: one for that bug and three for errors of the simulator, all fixed, and K18, which has its seed as its test and no scripted scenario. The demo ran on 2 cores without root. The tests ran without root only on 8 cores, where a race in a test of `curlew-dns` hung; it is fixed. [Several tests](changed-tests-review-0.4.0.md) are weaker than before, after a review. |
 
 A change of the protocol redraws every simulated committee. Run `jobs`, `scenarios` and `seeds` after the last rebase. `checkpoint::slow_links` and
 `restarted_auditor_becomes_ready_although_it_is_suspended_as_slow` have thin margins.

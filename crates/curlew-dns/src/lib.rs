@@ -161,8 +161,11 @@ mod tests {
             (Ok(vec![SECOND]), SECOND),
         ];
         for (result, expected) in steps {
-            results.send(result).unwrap();
-            host.resolve().await.unwrap();
+            // The previous step's lookup is still running. If it got the result first, `resolve` would
+            // start one that never ends.
+            let (resolved, ()) =
+                tokio::join!(biased; host.resolve(), async { results.send(result).unwrap() });
+            resolved.unwrap();
             wait_until_idle(&host).await;
             assert_eq!(host.resolve().await.unwrap(), [expected]);
         }
