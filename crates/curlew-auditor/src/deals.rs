@@ -77,7 +77,7 @@ impl Auditor {
             #[cfg(feature = "next-protocol")]
             let mut shares = shares;
             #[cfg(feature = "next-protocol")]
-            if self.network.protocol_version() >= curlew_messages::ProtocolVersion::V5 {
+            if self.network.protocol_version() >= curlew_messages::ProtocolVersion::V6 {
                 shares.header.roster_version = Some(self.network.roster_id().version);
             }
             let delay_ms = tracked.finish_stage(now_ms);

@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use commonware_runtime::Metrics as _;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use tokio::sync::watch;
 
 use crate::messages::{Request, Response};
 use crate::node::{Dispute, Node};
+use crate::peer::PeerKey;
 use crate::storage::{Certification, Commit, run_blocking};
 use crate::{EntrySource, OrderedBlock, SubmitError};
 
@@ -139,6 +141,17 @@ impl Handle {
     pub async fn request_peer(&self, peer_index: usize, request: Bytes) -> Option<Bytes> {
         let peers = self.node.connections.list_keys();
         let peer = peers[peer_index.checked_rem(peers.len())?].clone();
+        self.send_application_request(peer, request).await
+    }
+
+    /// Like [`Self::request_peer`] for all peers at once. Yields the answers as they arrive.
+    pub fn request_all_peers(&self, request: Bytes) -> impl Stream<Item = Bytes> {
+        let peers = self.node.connections.list_keys().into_iter();
+        let requests = peers.map(|peer| self.send_application_request(peer, request.clone()));
+        FuturesUnordered::from_iter(requests).filter_map(std::future::ready)
+    }
+
+    async fn send_application_request(&self, peer: PeerKey, request: Bytes) -> Option<Bytes> {
         match self.node.send_request(peer, Request::Application(request)).await? {
             Response::Application(response) => Some(response),
             _ => None,

@@ -128,7 +128,7 @@ impl ReadBarrier {
             #[allow(clippy::match_single_binding)]
             let request = match network.member_version() {
                 #[cfg(feature = "next-protocol")]
-                curlew_messages::ProtocolVersion::V5 => {
+                curlew_messages::ProtocolVersion::V6 => {
                     Message::GetLaterHeight { request_id, known_height: height }
                 }
                 _ => Message::GetHeight { request_id },

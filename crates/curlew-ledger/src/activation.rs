@@ -1,23 +1,16 @@
 //! Switches an upgraded network to a later protocol version, and compares the states of its releases.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use curlew_crypto::Digest;
-use curlew_messages::activation::{Activation, ActivationThresholds, ReleaseAttestation};
+use curlew_messages::activation::{Activation, ActivationThresholds};
 use curlew_messages::block::{Event, SkippableEvent};
 use curlew_messages::roster::RosterChange;
-use curlew_messages::{FirmId, Network, ProtocolVersion};
+use curlew_messages::{Network, ProtocolVersion};
 
 use crate::{Ledger, State};
 
 impl Ledger {
-    /// The valid attestations of the next version in the blocks that this process has executed. They
-    /// are not part of the replicated state: the snapshots of an earlier release could not have
-    /// recorded them.
-    pub fn release_attestations(&self) -> &BTreeMap<FirmId, ReleaseAttestation> {
-        &self.release_attestations
-    }
-
     /// Whether the next block's result has a digest of the present state.
     pub fn is_state_digest_due(&self) -> bool {
         let interval = self.network.protocol().state_digest_interval_blocks;
@@ -40,13 +33,15 @@ impl Ledger {
     ) {
         let Some(thresholds) = ActivationThresholds::find(&self.network, version) else { return };
         let valid = activation.attestations.iter().filter(|it| it.is_valid(&self.network, version));
-        let attestations = BTreeMap::from_iter(valid.map(|it| (it.firm, *it)));
-        if attestations.len() >= thresholds.attestation_count {
+        if BTreeSet::from_iter(valid.map(|it| it.firm)).len() >= thresholds.attestation_count {
             // Later blocks are signed without a quorum of announcements, so no divergence may remain.
             events.extend(self.network.versions().upgrade.map(|_| self.compute_state_digest()));
             let (current, first_position) =
                 (self.network.protocol_version(), self.state.next_position);
             let started = self.network.versions().protocol_version + 1..=version;
+            // A network that stops for its upgrade skips the versions from which others roll.
+            let skipped = ProtocolVersion::FIRST_ROLLING.into()..version;
+            let started = started.filter(|it| !skipped.contains(it));
             let changes = Vec::from_iter(started.map(|version| match version.try_into() {
                 Ok(ProtocolVersion::V3) => RosterChange::StartRevisedRules { first_position },
                 _ => RosterChange::StartProtocolVersion { version, first_position },
@@ -55,9 +50,6 @@ impl Ledger {
             if self.apply_roster_changes(&changes).is_ok() {
                 self.unmigrated_version.get_or_insert(current);
             }
-        }
-        if version > ProtocolVersion::V3.into() {
-            self.release_attestations.extend(attestations);
         }
     }
 
@@ -85,8 +77,6 @@ impl State {
     fn migrate_to(&mut self, version: ProtocolVersion, network: &Network) {
         match version {
             ProtocolVersion::V2 => {}
-            #[cfg(feature = "next-protocol")]
-            ProtocolVersion::V5 => {}
             ProtocolVersion::V3 => {
                 if network.genesis().version == 1 {
                     self.maintenance.upgrade_checkpoint_interval();
@@ -95,6 +85,9 @@ impl State {
             ProtocolVersion::V4 => {
                 self.maintenance.start_clock_offset(network, self.now);
             }
+            ProtocolVersion::V5 => {}
+            #[cfg(feature = "next-protocol")]
+            ProtocolVersion::V6 => {}
         }
     }
 }

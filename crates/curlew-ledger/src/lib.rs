@@ -43,13 +43,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
-use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::block::PolicyId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::Status;
 use curlew_messages::roster::RosterChanges;
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, list_witnesses};
-use curlew_messages::{FirmId, LaneDraws, Network, ProtocolVersion};
+use curlew_messages::{LaneDraws, Network, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 pub use self::approval_book::REPETITION_PERIOD_MS;
@@ -108,7 +107,7 @@ struct State {
     #[serde(with = "curlew_messages::codec::since_v4")]
     voids: Voids,
     #[cfg(feature = "next-protocol")]
-    #[serde(with = "curlew_messages::codec::since_v5")]
+    #[serde(with = "curlew_messages::codec::since_v6")]
     batch_count: u64,
 }
 
@@ -126,7 +125,6 @@ pub struct Ledger {
     state: State,
     /// The entries of the latest proposal, each with its body if it is well formed and signed.
     prepared: Vec<(Bytes, Option<EntryBody>)>,
-    release_attestations: BTreeMap<FirmId, ReleaseAttestation>,
     /// The version of `state`, from the block that starts a later one until its beacon.
     unmigrated_version: Option<ProtocolVersion>,
 }
@@ -156,13 +154,7 @@ impl Ledger {
             #[cfg(feature = "next-protocol")]
             batch_count: 0,
         };
-        Self {
-            network,
-            state,
-            prepared: Vec::new(),
-            release_attestations: BTreeMap::new(),
-            unmigrated_version: None,
-        }
+        Self { network, state, prepared: Vec::new(), unmigrated_version: None }
     }
 
     /// Draws the committees of the last executed block from its `beacon`.

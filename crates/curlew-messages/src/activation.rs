@@ -30,6 +30,18 @@ impl ReleaseAttestation {
         Self { firm, signature: keystore.sign(digest.as_ref()) }
     }
 
+    /// Like [`Self::sign`], if `version` may start and enough auditors in `peer_versions` have it.
+    pub fn sign_if_ready(
+        network: &Network,
+        version: u8,
+        (firm, keystore): (FirmId, &dyn Keystore),
+        peer_versions: &BTreeMap<NodeId, u8>,
+    ) -> Option<Self> {
+        let max_count = ActivationThresholds::find(network, version)?.max_lagging_firm_count;
+        (list_lagging_firms(network, version, peer_versions).len() <= max_count)
+            .then(|| Self::sign(network, version, firm, keystore))
+    }
+
     /// Whether a ledger node of the current epoch has signed it for `version`.
     pub fn is_valid(&self, network: &Network, version: u8) -> bool {
         let digest = Self::compute_digest(network, version);
@@ -76,6 +88,10 @@ impl ActivationThresholds {
             _ if version <= ProtocolVersion::FIRST_ROLLING.into() => {
                 (network.max_faulty_firm_count() + 1, usize::MAX)
             }
+            // Release 0.4.0 would ignore the entry, so its nodes must be too few to certify a block.
+            _ if versions.protocol_version < ProtocolVersion::FIRST_ROLLING.into() => {
+                (network.voting_quorum(), usize::MAX)
+            }
             _ if versions.get_prepared_version() != Some(version) => return None,
             Some(UpgradeStage::Approved { is_forced: false }) => {
                 (network.voting_quorum().max(network.voting_firms().len() - 1), 1)
@@ -98,21 +114,19 @@ pub fn list_lagging_firms(
 }
 
 impl Activation {
-    /// Returns what the ledger node of `firm`, whose release has `version`, submits now. It has `collected`
-    /// attestations from blocks, and is connected to the nodes in `peer_versions`.
+    /// Returns the entry of the ledger node of `firm`, if `attestations` start `version` now.
     pub fn create(
         network: &Network,
         version: u8,
-        (firm, keystore): (FirmId, &dyn Keystore),
-        mut collected: BTreeMap<FirmId, ReleaseAttestation>,
-        peer_versions: &BTreeMap<NodeId, u8>,
+        firm: FirmId,
+        attestations: &[ReleaseAttestation],
     ) -> Option<Self> {
-        let thresholds = ActivationThresholds::find(network, version)?;
-        let lagging_count = list_lagging_firms(network, version, peer_versions).len();
-        (lagging_count <= thresholds.max_lagging_firm_count).then(|| {
-            collected.insert(firm, ReleaseAttestation::sign(network, version, firm, keystore));
-            collected.retain(|_, attestation| attestation.is_valid(network, version));
-            Self { firm, attestations: collected.into_values().collect() }
-        })
+        let required_count = ActivationThresholds::find(network, version)?.attestation_count;
+        // The count comes first, because a caller tries again with each further attestation.
+        let valid = (attestations.len() >= required_count)
+            .then(|| attestations.iter().filter(|it| it.is_valid(network, version)))?;
+        let by_firm = BTreeMap::from_iter(valid.map(|it| (it.firm, *it)));
+        (by_firm.len() >= required_count)
+            .then(|| Self { firm, attestations: by_firm.into_values().collect() })
     }
 }

@@ -170,8 +170,9 @@ macro_rules! define_since_module {
 
 define_since_module!(since_v3, V3);
 define_since_module!(since_v4, V4);
-#[cfg(feature = "next-protocol")]
 define_since_module!(since_v5, V5);
+#[cfg(feature = "next-protocol")]
+define_since_module!(since_v6, V6);
 
 /// Hashes the encoding of `value` in `domain`.
 pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {

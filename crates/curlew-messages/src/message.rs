@@ -198,7 +198,7 @@ pub enum Message<'a> {
     },
     /// Replaces [`Self::GetHeight`]. The reply has at least `known_height`.
     #[cfg(feature = "next-protocol")]
-    #[tag(92, V5)]
+    #[tag(127, V6)]
     GetLaterHeight {
         /// Repeated in the reply.
         request_id: u64,

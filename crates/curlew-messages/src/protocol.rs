@@ -16,9 +16,11 @@ pub enum ProtocolVersion {
     V3 = 3,
     /// Release 0.4.0.
     V4 = 4,
+    /// Release 0.5.0.
+    V5 = 5,
     /// The example of a later release.
     #[cfg(feature = "next-protocol")]
-    V5 = 5,
+    V6 = 6,
 }
 
 /// A number that is no [`ProtocolVersion`] of this release.
@@ -28,12 +30,13 @@ pub struct UnknownVersion(u8);
 
 impl ProtocolVersion {
     /// Every version that this release executes, ascending.
-    pub const ALL: [Self; 3 + cfg!(feature = "next-protocol") as usize] = [
+    pub const ALL: [Self; 4 + cfg!(feature = "next-protocol") as usize] = [
         Self::V2,
         Self::V3,
         Self::V4,
-        #[cfg(feature = "next-protocol")]
         Self::V5,
+        #[cfg(feature = "next-protocol")]
+        Self::V6,
     ];
     /// The version of a new network, to which an upgraded one switches.
     pub const LATEST: Self = Self::ALL[Self::ALL.len() - 1];
@@ -51,8 +54,9 @@ impl ProtocolVersion {
             Self::V2 => const { &ProtocolConfig::new(Self::V2) },
             Self::V3 => const { &ProtocolConfig::new(Self::V3) },
             Self::V4 => const { &ProtocolConfig::new(Self::V4) },
-            #[cfg(feature = "next-protocol")]
             Self::V5 => const { &ProtocolConfig::new(Self::V5) },
+            #[cfg(feature = "next-protocol")]
+            Self::V6 => const { &ProtocolConfig::new(Self::V6) },
         }
     }
 }
@@ -266,5 +270,5 @@ define_protocol_config! {
     // The example of a later release.
 
     /// The ledger counts its batches, and states the count in each block that orders one.
-    counts_batches: bool = false, #[cfg(feature = "next-protocol")] V5 => true;
+    counts_batches: bool = false, #[cfg(feature = "next-protocol")] V6 => true;
 }

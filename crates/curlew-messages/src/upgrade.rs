@@ -8,7 +8,7 @@ use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{MAX_AUDITOR_COUNT, MAX_REPLICA_COUNT};
-use crate::{NodeId, ProtocolVersion};
+use crate::{NodeId, ProtocolVersion, codec};
 
 const MAX_PEER_COUNT: usize =
     MAX_AUDITOR_COUNT + curlew_rules::MAX_MEMBER_COUNT * MAX_REPLICA_COUNT;
@@ -29,6 +29,8 @@ pub enum ProtocolChange {
     },
     /// Makes the version in force that of the gateways too.
     Require(u8),
+    /// Like [`Self::Require`], from firms that accept that gateways stop. Their approvals count separately.
+    RequireForced(#[serde(deserialize_with = "codec::since_v5::deserialize_variant")] u8),
 }
 
 /// How far the upgrade to the version after [`Versions::protocol_version`] is.
@@ -79,6 +81,9 @@ pub enum UpgradeError {
         /// The version in force.
         current: u8,
     },
+    /// An activation cannot be withdrawn once it has taken effect.
+    #[error("version {0} is already in force; do not roll back any ledger node or auditor")]
+    AlreadyStarted(u8),
 }
 
 impl Versions {
@@ -101,6 +106,12 @@ impl Versions {
     pub fn apply_change(self, change: ProtocolChange) -> Result<Self, UpgradeError> {
         let current = self.protocol_version;
         match change {
+            // No later version can have been prepared, so this is a withdrawal that came too late.
+            ProtocolChange::Prepare(version)
+                if version == current && self.member_version < current =>
+            {
+                Err(UpgradeError::AlreadyStarted(version))
+            }
             ProtocolChange::Prepare(version) if version == current => {
                 Ok(Self { upgrade: None, ..self })
             }
@@ -118,7 +129,8 @@ impl Versions {
                 == Some(version))
             .then_some(Self { upgrade: Some(UpgradeStage::Approved { is_forced }), ..self })
             .ok_or(UpgradeError::NotPrepared(version)),
-            ProtocolChange::Require(actual) => (actual == current)
+            ProtocolChange::Require(actual) | ProtocolChange::RequireForced(actual) => (actual
+                == current)
                 .then_some(Self { member_version: current, ..self })
                 .ok_or(UpgradeError::NotInForce { actual, current }),
         }
@@ -126,7 +138,7 @@ impl Versions {
 
     /// Returns the state in which `version` has started. Members lag only in a rolling upgrade.
     pub(crate) fn start_version(self, version: u8) -> Self {
-        match version <= ProtocolVersion::FIRST_ROLLING.into() {
+        match self.protocol_version < ProtocolVersion::FIRST_ROLLING.into() {
             true => Self::new(version),
             false => Self { protocol_version: version, upgrade: None, ..self },
         }
@@ -189,10 +201,13 @@ mod tests {
     }
 
     #[test]
-    fn preparation_withdraws_an_activation_and_late_commands_change_nothing() {
+    fn preparation_withdraws_an_activation_only_until_it_takes_effect() {
         let withdrawn = apply_changes(Versions::new(4), &[Prepare(5), ACTIVATE, Prepare(5)]);
         assert_eq!(withdrawn.unwrap().upgrade, Some(UpgradeStage::Prepared));
         let started = Versions::new(4).start_version(5);
-        assert_eq!(apply_changes(started, &[Prepare(5), ACTIVATE]), Ok(started));
+        assert_eq!(started.apply_change(ACTIVATE), Ok(started));
+        assert_eq!(started.apply_change(Prepare(5)), Err(UpgradeError::AlreadyStarted(5)));
+        let cancelled = apply_changes(started, &[Require(5), Prepare(6), Prepare(5), Prepare(5)]);
+        assert_eq!(cancelled, Ok(Versions::new(5)));
     }
 }

@@ -108,8 +108,8 @@ impl Releases {
         Self { replica_counts, ..self }
     }
 
-    /// Fails if `change` would stop nodes that run now. `is_forced` accepts that for gateways.
-    pub fn check_change(&self, change: ProtocolChange, is_forced: bool) -> anyhow::Result<()> {
+    /// Fails if `change` would stop nodes that run now.
+    pub fn check_change(&self, change: ProtocolChange) -> anyhow::Result<()> {
         let versions = self.network.versions();
         match change {
             _ if versions.apply_change(change)? == versions => {}
@@ -120,7 +120,7 @@ impl Releases {
                     "roll back {names} first: without the preparation, a later release signs no block"
                 );
             }
-            ProtocolChange::Require(version) if !is_forced => self.check_gateways(version)?,
+            ProtocolChange::Require(version) => self.check_gateways(version)?,
             _ => {}
         }
         Ok(())

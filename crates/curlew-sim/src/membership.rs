@@ -30,19 +30,25 @@ impl Simulation {
     /// Starts the latest protocol version as upgraded ledger nodes do, and waits until it is in force.
     pub fn activate_latest_version(&mut self) {
         let version = ProtocolVersion::LATEST;
+        self.submit_attestations(version.into());
+        let is_active = self.run_until(10_000, |it| it.network().protocol_version() == version);
+        assert!(is_active, "protocol version {version} is not in force after 10,000 ms");
+    }
+
+    /// Submits the attestations of `version` by all ledger nodes.
+    fn submit_attestations(&mut self, version: u8) {
         let attestations = Vec::from_iter(self.network().firms().map(|firm| {
             let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));
             ReleaseAttestation::sign(self.network(), version, firm, &*keystore)
         }));
         let activation = Activation { firm: attestations[0].firm, attestations };
-        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version.into(), activation)));
-        let is_active = self.run_until(10_000, |it| it.network().protocol_version() == version);
-        assert!(is_active, "protocol version {version} is not in force after 10,000 ms");
+        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(version, activation)));
     }
 
     /// Starts the step of the first rolling upgrade that the latest block allows, if one is left.
     pub(crate) fn advance_upgrade(&mut self) {
-        let (network, version) = (self.network().clone(), ProtocolVersion::FIRST_ROLLING as u8 + 1);
+        let network = self.network().clone();
+        let version = network.genesis().version as u8 + 1;
         let versions = network.versions();
         let change = match versions.upgrade {
             None if versions.member_version == version => return,
@@ -50,18 +56,7 @@ impl Simulation {
             None => ProtocolChange::Prepare(version),
             Some(UpgradeStage::Prepared) => ProtocolChange::Activate { version, is_forced: false },
             Some(UpgradeStage::Approved { .. }) => {
-                let peers = network.nodes().map(|node| (node, version)).collect();
-                let mut collected = self.ledger().release_attestations().clone();
-                for firm in network.firms() {
-                    let signer = (firm, &*self.fixture.get_keystore(NodeId::Ledger(firm)) as _);
-                    let activation =
-                        Activation::create(&network, version, signer, collected, &peers)
-                            .expect("the activation is approved, and no auditor lags");
-                    collected = activation.attestations.iter().map(|it| (it.firm, *it)).collect();
-                    self.add_entry(
-                        self.fixture.sign_entry(EntryBody::Activation(version, activation)),
-                    );
-                }
+                self.submit_attestations(version);
                 return;
             }
         };

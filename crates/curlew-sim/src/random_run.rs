@@ -156,7 +156,7 @@ fn run_random_schedule(
         config.auditor_counts.resize(12, 1);
     }
     if extra == Extra::Upgrade {
-        config.genesis_version = ProtocolVersion::FIRST_ROLLING as u32;
+        config.genesis_version = ProtocolVersion::LATEST as u32 - 1;
     }
     let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
     acceptance_random.set_stream(4);

@@ -1,5 +1,4 @@
-//! The rolling upgrade from protocol version 4. Without the feature `next-protocol`, the nodes are of the
-//! release that lacks the next version.
+//! The rolling upgrade to the latest protocol version, which the feature `next-protocol` raises.
 
 #[allow(dead_code)]
 #[path = "scenarios/support.rs"]
@@ -13,17 +12,17 @@ use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::block::{Event, SkippableEvent};
 use curlew_messages::entry::EntryBody;
-use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::reaudit::Rule;
+use curlew_messages::maintenance::{ApprovalOutcome, MaintenanceEvent, Motion, Proposal};
 use curlew_messages::roster::{RosterChange, RosterChanges};
-use curlew_messages::upgrade::ProtocolChange::{self, Activate, Prepare, Require};
-use curlew_messages::{FirmId, NodeId};
+use curlew_messages::upgrade::ProtocolChange::{self, Activate, Prepare, Require, RequireForced};
+use curlew_messages::{FirmId, NodeId, ProtocolVersion};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use self::support::{MEMBER, TIMEOUT_MS, assert_clean, complete_payment, start_simulation};
 
-const PREVIOUS: u8 = 4;
-const NEXT: u8 = 5;
+const PREVIOUS: u8 = NEXT - 1;
+const NEXT: u8 = ProtocolVersion::LATEST as u8;
 const ACTIVATE: ProtocolChange = Activate { version: NEXT, is_forced: false };
 const FORCE: ProtocolChange = Activate { version: NEXT, is_forced: true };
 
@@ -89,6 +88,24 @@ fn version_starts_only_with_the_motions_and_enough_attestations() {
 }
 
 #[test]
+fn release_takes_part_in_the_start_of_a_version_that_it_lacks() {
+    let (mut owned, version) = (start_simulation(Config::new(0, 12)), NEXT + 1);
+    let simulation = &mut owned;
+    change_protocol(simulation, Prepare(version));
+    change_protocol(simulation, Activate { version, is_forced: false });
+    let attestations = Vec::from_iter(simulation.network().firms().map(|firm| {
+        let keystore = simulation.fixture().get_keystore(NodeId::Ledger(firm));
+        ReleaseAttestation::sign(simulation.network(), version, firm, &*keystore)
+    }));
+    let body = EntryBody::Activation(version, Activation { firm: FirmId(0), attestations });
+    simulation.add_entry(simulation.fixture().sign_entry(body));
+    assert!(simulation.run_until(3000, |it| it.network().versions().protocol_version == version));
+    assert!(has_state_digest(&simulation.blocks().last().unwrap().certified.result.events));
+    assert!(complete_payment(simulation, MEMBER).get_outcome().is_some());
+    assert_clean(owned);
+}
+
+#[test]
 fn attestations_from_before_a_withdrawal_start_nothing() {
     let simulation = &mut start_previous_version(0);
     change_protocol(simulation, Prepare(NEXT));
@@ -98,6 +115,64 @@ fn attestations_from_before_a_withdrawal_start_nothing() {
     change_protocol(simulation, FORCE);
     assert!(!submit_activation(simulation, stale));
     assert!(attest_version(simulation, 12));
+}
+
+/// Submits the approvals of `change` by `firms`, and returns the outcomes of the receipts that `then` leads to.
+fn list_outcomes(
+    simulation: &mut Simulation,
+    firms: std::ops::Range<u8>,
+    change: ProtocolChange,
+    then: impl FnOnce(&mut Simulation),
+) -> Vec<ApprovalOutcome> {
+    let (height, motion) = (simulation.blocks().len(), Motion::ChangeProtocol(change));
+    let proposal = Proposal::Motion(motion);
+    for entry in simulation.fixture().approve_proposal(firms.map(FirmId), height as u64, &proposal)
+    {
+        simulation.add_entry(entry);
+    }
+    simulation.run_for(1000);
+    let height = simulation.blocks().len();
+    then(simulation);
+    simulation.run_for(3000);
+    let results = simulation.blocks()[height..].iter().map(|it| &it.certified.result);
+    Vec::from_iter(results.flat_map(|it| it.list_maintenance_events()).filter_map(|it| match it {
+        MaintenanceEvent::ApprovalReceipt(receipt) => Some(receipt.outcome.clone()),
+        _ => None,
+    }))
+}
+
+#[test]
+fn withdrawal_that_the_activation_overtakes_is_voided() {
+    let simulation = &mut start_previous_version(0);
+    change_protocol(simulation, Prepare(NEXT));
+    change_protocol(simulation, ACTIVATE);
+    let outcomes =
+        list_outcomes(simulation, 0..4, Prepare(NEXT), |it| assert!(attest_version(it, 12)));
+    assert!(matches!(outcomes[..], [ApprovalOutcome::Voided(_), _, _, _]), "{outcomes:?}");
+    assert!(outcomes.iter().all(|it| *it == outcomes[0]), "{outcomes:?}");
+}
+
+#[test]
+fn forced_requirement_completes_no_unforced_approvals() {
+    let simulation = &mut start_previous_version(0);
+    change_protocol(simulation, Prepare(NEXT));
+    change_protocol(simulation, ACTIVATE);
+    assert!(attest_version(simulation, 12));
+    list_outcomes(simulation, 0..8, Require(NEXT), |_| {});
+    list_outcomes(simulation, 8..9, RequireForced(NEXT), |_| {});
+    assert_eq!(simulation.network().versions().member_version, PREVIOUS);
+    change_protocol(simulation, RequireForced(NEXT));
+    assert_eq!(simulation.network().versions().member_version, NEXT);
+}
+
+#[test]
+fn withdrawal_after_the_start_of_the_version_is_refused() {
+    let simulation = &mut start_previous_version(0);
+    change_protocol(simulation, Prepare(NEXT));
+    change_protocol(simulation, ACTIVATE);
+    assert!(attest_version(simulation, 12));
+    let reason = decide_motion(simulation, &Motion::ChangeProtocol(Prepare(NEXT))).unwrap_err();
+    assert!(reason.contains("do not roll back"), "{reason}");
 }
 
 #[test]
@@ -119,7 +194,7 @@ fn ledger_node_attests_only_while_few_firms_have_lagging_auditors() {
                 (index > 0 || version == NEXT).then_some((NodeId::Auditor(auditor), version))
             }));
             let signer = (FirmId(0), &*keystore as _);
-            Activation::create(network, NEXT, signer, BTreeMap::new(), &versions).is_some()
+            ReleaseAttestation::sign_if_ready(network, NEXT, signer, &versions).is_some()
         });
         assert_eq!(actual, expected, "{change:?}");
     }

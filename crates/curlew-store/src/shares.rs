@@ -23,7 +23,7 @@ pub struct ShareSetHeader {
     pub indices: IndexSet,
     /// The roster at the time of the deal; `None` until the version is in force.
     #[cfg(feature = "next-protocol")]
-    #[serde(with = "codec::since_v5")]
+    #[serde(with = "codec::since_v6")]
     pub roster_version: Option<u32>,
 }
 
@@ -56,7 +56,7 @@ impl<'a> Stored<'a> for StoredShares<'a> {
     fn to_stored(&self) -> Vec<u8> {
         match self.header.roster_version {
             Some(_) => codec::append(self, vec![Self::FORMAT_VERSION]),
-            None => codec::with_fields_of(ProtocolVersion::V4, || codec::append(self, vec![2])),
+            None => codec::with_fields_of(ProtocolVersion::V5, || codec::append(self, vec![2])),
         }
     }
 
@@ -64,7 +64,7 @@ impl<'a> Stored<'a> for StoredShares<'a> {
         let fields = match version {
             1 => ProtocolVersion::V2,
             #[cfg(feature = "next-protocol")]
-            2 => ProtocolVersion::V4,
+            2 => ProtocolVersion::V5,
             _ => return None,
         };
         Some(codec::with_fields_of(fields, || codec::decode(record)))

@@ -58,6 +58,7 @@ enum Kind {
     Reaudit(Option<&'static str>),
     RollingUpgrade,
     UnpreparedUpgrade,
+    StoppedAttesters,
     Divergence(&'static str),
     DivergentReplay,
 }
@@ -127,6 +128,7 @@ impl Scenario {
             add(format!("reaudit/{lie}"), Kind::Reaudit(Some(lie)));
         }
         add("upgrade/rolling".into(), Kind::RollingUpgrade);
+        add("upgrade/stopped-attesters".into(), Kind::StoppedAttesters);
         add("upgrade/unprepared".into(), Kind::UnpreparedUpgrade);
         for behaviour in ["divergent-result", "divergent-state"] {
             add(format!("upgrade/{behaviour}"), Kind::Divergence(behaviour));
@@ -181,7 +183,7 @@ impl Scenario {
             )
     }
 
-    /// Whether the cluster starts with the previous release, and the nodes need the feature `next-protocol`.
+    /// Whether the cluster starts with the previous release.
     pub fn is_upgrade(&self) -> bool {
         self.get_group() == "upgrade"
     }
@@ -233,6 +235,7 @@ impl Scenario {
             Kind::TwoLyingFirms => daily::run_two_lying_firms(testbed).await,
             Kind::LostCommittee => daily::run_lost_committee(testbed).await,
             Kind::RollingUpgrade => upgrades::run_rolling_upgrade(testbed).await,
+            Kind::StoppedAttesters => upgrades::run_stopped_attesters(testbed).await,
             Kind::UnpreparedUpgrade => upgrades::run_unprepared_upgrade(testbed).await,
             Kind::Divergence(behaviour) => upgrades::run_divergence(testbed, behaviour).await,
             Kind::DivergentReplay => upgrades::run_divergent_replay(testbed).await,

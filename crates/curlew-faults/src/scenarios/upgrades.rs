@@ -1,4 +1,4 @@
-//! Scenarios in which the nodes move from the previous release to the one with the feature `next-protocol`.
+//! Scenarios in which the nodes move from the previous release to the tested one.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -124,6 +124,36 @@ pub async fn run_rolling_upgrade(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.note_longest_gap(start_ms);
     testbed.proxies.push(partition);
     Ok(())
+}
+
+/// While an approved activation waits for two ledger nodes, an upgraded one stops and another is rolled back.
+/// The upgrade of both lagging nodes must then start nothing.
+pub async fn run_stopped_attesters(testbed: &mut Testbed) -> anyhow::Result<()> {
+    let ledger_nodes = testbed.list_nodes(Role::Ledger);
+    let [lagging, stopped, rolled_back] = [0..2, 2..3, 3..4].map(|it| &ledger_nodes[it]);
+    run_protocol_command(testbed, &format!("prepare {NEXT_VERSION}")).await?;
+    for firm in list_firms(testbed)? {
+        let nodes = firm.into_iter().filter(|node| lagging.iter().all(|it| it.name != node.name));
+        install_release(testbed, &Vec::from_iter(nodes), Release::Next).await?;
+    }
+    testbed.command_line.executable = get_executable(testbed, Release::Next)?;
+    expect_refusal(testbed, &format!("activate {NEXT_VERSION} --timeout 10"), "starts once")
+        .await?;
+    install_release(testbed, rolled_back, Release::Previous).await?;
+    testbed.kill_nodes(stopped).await?;
+    for node in lagging.chunks(1) {
+        install_release(testbed, node, Release::Next).await?;
+    }
+    testbed.expect_service(BASELINE_DURATION).await?;
+    let version = &run_protocol_command(testbed, "status").await?["protocol_version"];
+    ensure!(*version == PREVIOUS_VERSION, "version {version} has started without two ledger nodes");
+
+    testbed.open_outages(rolled_back, Fault::Crash);
+    testbed.restart_nodes(stopped).await?;
+    expect_exit(rolled_back, "upgrade required").await?;
+    testbed.cluster.set_executable(&rolled_back[0].name, &get_executable(testbed, Release::Next)?);
+    testbed.restart_nodes(rolled_back).await?;
+    expect_refusal(testbed, &format!("prepare {NEXT_VERSION}"), "do not roll back").await
 }
 
 /// So many ledger nodes install the next release without a preparation that too few sign.

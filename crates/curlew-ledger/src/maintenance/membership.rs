@@ -154,6 +154,11 @@ impl Membership {
         context: &Context<'_>,
         change: ProtocolChange,
     ) -> Result<(), MembershipError> {
+        // Gateways of the previous release decode the roster.
+        let change = match change {
+            ProtocolChange::RequireForced(version) => ProtocolChange::Require(version),
+            _ => change,
+        };
         let change = RosterChange::ChangeProtocol { change, first_position: context.next_position };
         Ok(self.stage_changes(context, &[change]).map(drop)?)
     }

@@ -17,7 +17,7 @@ pub enum SkippableEvent {
     StateDigest(Digest),
     /// The batches that the ledger has ordered since the version started.
     #[cfg(feature = "next-protocol")]
-    #[tag(1, V5)]
+    #[tag(127, V6)]
     BatchCount(u64),
 }
 

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use curlew_ledger_client::list_ledger_peers;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, ProtocolVersion};
@@ -34,10 +34,6 @@ pub(crate) fn pass_barrier(
     identity: &Identity,
     listen_address: Option<SocketAddr>,
 ) -> anyhow::Result<()> {
-    ensure!(
-        ProtocolVersion::LATEST == ProtocolVersion::FIRST_ROLLING,
-        "the data is of release 0.3.0 or earlier, and unchanged; upgrade to release 0.4.0 first"
-    );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(wait_for_ledger_nodes(identity, listen_address))
 }

@@ -12,7 +12,6 @@ mod time_gate;
 mod wall_clock;
 mod witness;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,17 +25,19 @@ use curlew_crypto::Digest;
 use curlew_ledger::server::Server;
 use curlew_ledger::witness::LedgerView;
 use curlew_ledger::{BlockInput, Replica};
-use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::genesis::MAX_FIRM_COUNT;
 use curlew_messages::maintenance::Status;
 use curlew_messages::message::AnnouncementFrames;
 use curlew_messages::protocol::ProtocolVersion;
-use curlew_messages::{FirmId, Network, NodeId};
+use curlew_messages::{Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 use tracing::{info, warn};
 
-use self::activation::{UNPREPARED_RELEASE, get_signing_rule, request_activation};
+use self::activation::{
+    ATTESTATION_REQUEST, UNPREPARED_RELEASE, get_signing_rule, request_activation,
+    serve_attestation,
+};
 pub(crate) use self::history_marker::HistoryMarker;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
@@ -81,17 +82,19 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let (derived, served) = ((policies.clone(), segments.clone()), segments.clone());
     consensus_config.has_derived_data =
         Arc::new(move || derived.0.is_complete() && derived.1.is_complete());
-    consensus_config.serve_peer = Arc::new(move |request| serve_peer(&served, &request));
+    let (attestation_sender, attestation) = watch::channel(None);
+    consensus_config.serve_peer = Arc::new(move |request| match &request[..] {
+        ATTESTATION_REQUEST => serve_attestation(*attestation.borrow()),
+        request => serve_peer(&served, request),
+    });
     let replica = Replica::new(identity.network.clone(), config.block_interval_growth_ms);
     let (ledger, audiences) = (&replica.ledger, replica.audiences().clone());
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
     let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
     let (announcement_sender, announcements) = watch::channel(AnnouncementFrames::default());
-    let (attestation_sender, attestations) = watch::channel(BTreeMap::new());
     let state_machine = ReplicaAdapter {
         hooks,
-        release_attestations: attestation_sender,
         announcements: announcement_sender,
         views: view_sender,
         replica,
@@ -158,7 +161,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let host = Arc::new(host);
         tokio::spawn(policies.run_repair(host.clone()));
         start_archiver(firm, keystore.clone(), host.clone())?;
-        tokio::spawn(request_activation(firm, keystore.clone(), attestations, host.clone()));
+        tokio::spawn(request_activation(firm, keystore.clone(), attestation_sender, host.clone()));
         tokio::spawn(run_pruning(host.clone()));
         let backfill = run_backfill(host.clone());
         tokio::spawn(run_server(
@@ -250,7 +253,6 @@ struct ReplicaAdapter {
     policies: PolicyFiles,
     segments: Arc<SegmentStore>,
     announcements: watch::Sender<AnnouncementFrames>,
-    release_attestations: watch::Sender<BTreeMap<FirmId, ReleaseAttestation>>,
 }
 
 impl ReplicaAdapter {
@@ -262,7 +264,6 @@ impl ReplicaAdapter {
         }
         self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
         self.segments.set_history_queries(self.replica.ledger.list_history_queries());
-        self.release_attestations.send_replace(self.replica.ledger.release_attestations().clone());
     }
 
     /// The roster is stored and can end rollbacks, so its block must be certified.

@@ -16,7 +16,25 @@ use crate::ledger::Chain;
 use crate::support::start_simulation;
 
 #[test]
-fn latest_version_needs_the_attestations_of_more_than_f_ledger_nodes_in_one_entry() {
+fn stopped_network_needs_the_attestations_of_a_quorum_for_the_latest_version() {
+    let mut simulation = start_simulation(Config { genesis_version: 3, ..Config::new(0, 10) });
+    let version = ProtocolVersion::LATEST.into();
+    for (count, expected) in [(6, 3), (7, version)] {
+        let fixture = simulation.fixture();
+        let attestations = Vec::from_iter((0..count).map(FirmId).map(|firm| {
+            let keystore = fixture.get_keystore(NodeId::Ledger(firm));
+            ReleaseAttestation::sign(simulation.network(), version, firm, &*keystore)
+        }));
+        let body = EntryBody::Activation(version, Activation { firm: FirmId(0), attestations });
+        simulation.add_entry(fixture.sign_entry(body));
+        simulation.run_for(1000);
+        let versions = simulation.network().versions();
+        assert_eq!([versions.protocol_version, versions.member_version], [expected; 2], "{count}");
+    }
+}
+
+#[test]
+fn version_4_needs_the_attestations_of_more_than_f_ledger_nodes_in_one_entry() {
     let mut simulation = start_simulation(Config { genesis_version: 2, ..Config::new(0, 10) });
     // Each pair is the named firm and the signer.
     for (pairs, expected) in [
@@ -29,18 +47,18 @@ fn latest_version_needs_the_attestations_of_more_than_f_ledger_nodes_in_one_entr
             let keystore = fixture.get_keystore(NodeId::Ledger(FirmId(signer)));
             ReleaseAttestation::sign(
                 &fixture.network,
-                ProtocolVersion::LATEST,
+                ProtocolVersion::V4,
                 FirmId(firm),
                 &*keystore,
             )
         }));
         let body = EntryBody::Activation(
-            ProtocolVersion::LATEST.into(),
+            ProtocolVersion::V4.into(),
             Activation { firm: FirmId(0), attestations },
         );
         simulation.add_entry(fixture.sign_entry(body));
         simulation.run_for(1000);
-        let is_active = simulation.network().protocol_version() == ProtocolVersion::LATEST;
+        let is_active = simulation.network().protocol_version() == ProtocolVersion::V4;
         assert_eq!(is_active, expected, "{pairs:?}");
     }
 }
@@ -86,7 +104,7 @@ fn transactions_keep_the_version_under_which_they_were_ordered() {
     let mut simulation = start_simulation(Config { genesis_version: 2, ..Config::new(0, 7) });
     simulation.activate_latest_version();
     let network = simulation.network();
-    for (version, expected) in ProtocolVersion::ALL.into_iter().zip([0, 1, 1]) {
+    for (version, expected) in ProtocolVersion::ALL.into_iter().zip([0, 1, 1, 1]) {
         assert_eq!(network.get_first_position(version), Some(expected), "{version}");
     }
     let actual = [0, 1].map(|position| network.get_version_at(position));

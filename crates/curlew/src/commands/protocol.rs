@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use clap::{Args, Subcommand};
+use curlew_ledger_client::{LedgerSession, wait_for_response};
 use curlew_messages::maintenance::Motion;
 use curlew_messages::upgrade::ProtocolChange;
 use curlew_operator::progress;
@@ -47,18 +48,20 @@ pub struct VersionArguments {
 }
 
 pub async fn run_protocol_command(command: ProtocolCommand, format: Format) -> anyhow::Result<()> {
-    let (change, arguments, is_forced) = match command {
+    let (change, arguments) = match command {
         ProtocolCommand::Status(arguments) => {
             // A reader connects to a halted ledger too.
             let mut session = arguments.connect_reader().await?.into_session();
-            return print_status(&Releases::fetch(&mut session).await.to_status(), format);
+            return print_status(&fetch_status(&mut session).await, format);
         }
-        ProtocolCommand::Prepare(it) => (ProtocolChange::Prepare(it.protocol_version), it, false),
+        ProtocolCommand::Prepare(it) => (ProtocolChange::Prepare(it.protocol_version), it),
         ProtocolCommand::Activate { arguments: it, force } => {
-            (ProtocolChange::Activate { version: it.protocol_version, is_forced: force }, it, force)
+            (ProtocolChange::Activate { version: it.protocol_version, is_forced: force }, it)
         }
         ProtocolCommand::Require { arguments: it, force } => {
-            (ProtocolChange::Require(it.protocol_version), it, force)
+            let require =
+                if force { ProtocolChange::RequireForced } else { ProtocolChange::Require };
+            (require(it.protocol_version), it)
         }
     };
     let mut operators = arguments.operators.connect_operators().await?;
@@ -66,12 +69,25 @@ pub async fn run_protocol_command(command: ProtocolCommand, format: Format) -> a
     if let ProtocolChange::Require(_) = change {
         releases = releases.with_replica_counts(operators.get_status().await?.replica_counts);
     }
-    releases.check_change(change, is_forced)?;
-    operators.approve_motion(Motion::ChangeProtocol(change)).await?;
+    releases.check_change(change)?;
+    let result = operators.approve_motion(Motion::ChangeProtocol(change)).await;
+    // The version can have started meanwhile, which explains any other outcome.
+    operators.session.ledger.network().versions().apply_change(change)?;
+    result?;
     if let ProtocolChange::Activate { version, .. } = change {
         wait_for_version(&mut operators, version).await?;
     }
-    print_status(&Releases::fetch(&mut operators.session.ledger).await.to_status(), format)
+    print_status(&fetch_status(&mut operators.session.ledger).await, format)
+}
+
+/// The stopped gateway processes are in the ledger's status, which a halted ledger does not give.
+async fn fetch_status(session: &mut LedgerSession) -> ProtocolStatus {
+    let releases = Releases::fetch(session).await;
+    let status = match session.check_recency() {
+        Ok(_) => wait_for_response(session.get_status()).await.ok(),
+        Err(_) => None,
+    };
+    releases.with_replica_counts(status.map_or(Vec::new(), |it| it.replica_counts)).to_status()
 }
 
 async fn wait_for_version(operators: &mut Operators, version: u8) -> anyhow::Result<()> {

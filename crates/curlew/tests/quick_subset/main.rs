@@ -73,6 +73,12 @@ async fn rolling_upgrade_keeps_the_promises_through_faults_and_rollbacks() {
     expect_clean_run("upgrade/rolling", 2).await;
 }
 
+#[cfg(feature = "next-protocol")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_that_waits_counts_no_stopped_or_rolled_back_ledger_node() {
+    expect_clean_run_with_firms("upgrade/stopped-attesters", 10, 1).await;
+}
+
 #[cfg(all(feature = "next-protocol", feature = "byzantine"))]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn upgrade_that_is_unprepared_or_diverges_halts_until_its_rollback() {

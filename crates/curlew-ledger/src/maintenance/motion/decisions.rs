@@ -6,6 +6,7 @@ use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::{
     ApprovalRequest, Decision, Intent, MaintenanceEvent, Motion, Proposal,
 };
+use curlew_messages::upgrade::UpgradeError;
 use curlew_messages::{Network, NodeId};
 
 use super::subjects::StateView;
@@ -49,10 +50,13 @@ impl Services {
             self.add_request(context, request);
             self.decide_motions(context);
         }
-        self.motions.book.void_pending(context.now.height, |motion| {
-            motion
-                .get_reaudit()
-                .is_some_and(|request| !context.has_current_rule(request.rule_version))
+        self.motions.book.void_pending(context.now.height, |motion| match *motion {
+            Motion::ChangeProtocol(change) => matches!(
+                context.network.versions().apply_change(change),
+                Err(UpgradeError::AlreadyStarted(_))
+            ),
+            _ => (motion.get_reaudit())
+                .is_some_and(|request| !context.has_current_rule(request.rule_version)),
         });
         let receipts = self.motions.book.take_receipts();
         context.events.extend(receipts.into_iter().map(MaintenanceEvent::ApprovalReceipt));

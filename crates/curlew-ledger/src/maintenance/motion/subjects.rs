@@ -148,7 +148,9 @@ impl StateView<'_> {
             }
             &mut Motion::ChangeProtocol(change) => {
                 let subject = match change {
-                    ProtocolChange::Require(_) => Subject::MemberVersion,
+                    ProtocolChange::Require(_) | ProtocolChange::RequireForced(_) => {
+                        Subject::MemberVersion
+                    }
                     _ => Subject::Upgrade,
                 };
                 let versions = network.versions();

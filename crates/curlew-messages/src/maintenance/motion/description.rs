@@ -88,6 +88,9 @@ fn describe_protocol_change(change: ProtocolChange) -> String {
             )
         }
         ProtocolChange::Require(version) => format!("require protocol version {version}"),
+        ProtocolChange::RequireForced(version) => {
+            format!("require protocol version {version}, forced")
+        }
     }
 }
 
