@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_crypto::{Digest, Secret};
+use curlew_crypto::Digest;
 use curlew_formats::MemberCodes;
 use curlew_rules::{MemberDirectory, MemberId, SizeClass};
 use tokio::sync::watch;
+
+use crate::ViewerSettings;
 
 /// The settings of one gateway's API.
 #[derive(Clone, Debug)]
@@ -21,8 +23,8 @@ pub struct ApiConfig {
     pub key_file: PathBuf,
     /// The results of [`hash_token`](crate::hash_token) for the valid bearer tokens.
     pub token_digests: Vec<Digest>,
-    /// The key of viewer tokens. Another key revokes those that were issued.
-    pub viewer_secret: Secret,
+    /// Selects the valid viewer tokens.
+    pub viewer: ViewerSettings,
     /// A loopback address on which the web page is also served, over plain HTTP.
     pub web_listen_address: Option<SocketAddr>,
     /// The member that runs the gateway.

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::{Router, middleware};
@@ -23,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::credentials::SharedCredentials;
 use crate::query::reject_unexpected_query;
 use crate::quota::Quota;
+use crate::revocation::ConnectionTrust;
 use crate::wire::MeteredSocket;
 use crate::{ApiConfig, HttpMetrics, Limits, ServerError};
 
@@ -65,7 +65,8 @@ impl Server {
         self.local_address
     }
 
-    /// Gives new connections the certificate of `config`, and new requests its tokens. An error changes neither.
+    /// Replaces the tokens with those of `config`, and ends the requests of the others. Then gives new
+    /// connections its certificate; after an error they get the previous one.
     pub fn reload_credentials(&self, config: &ApiConfig) -> Result<(), ServerError> {
         self.credentials.iter().try_for_each(|credentials| credentials.reload(config))
     }
@@ -99,16 +100,6 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.task.abort();
-    }
-}
-
-/// A request extension that records whether any request of its connection had a valid token.
-#[derive(Clone, Default)]
-pub(crate) struct ConnectionTrust(Arc<AtomicBool>);
-
-impl ConnectionTrust {
-    pub fn mark_authenticated(&self) {
-        self.0.store(true, Ordering::Relaxed);
     }
 }
 
@@ -188,17 +179,17 @@ impl Endpoint {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let wait_for_drain = async {
             self.drain_signal.wait().await;
-            let is_used = trust.0.load(Ordering::Relaxed);
+            let is_used = trust.is_authenticated();
             sleep(if is_used { DRAIN_DELAY } else { FIRST_REQUEST_DRAIN_DELAY }).await;
         };
         let wait_for_distrust = async {
             sleep(self.limits.authentication_timeout).await;
-            !trust.0.load(Ordering::Relaxed)
+            trust.wait_until_unauthenticated().await;
         };
         let result = tokio::select! {
             result = connection.as_mut() => result,
-            // Peers without a token must not occupy the connection limit.
-            true = wait_for_distrust => {
+            // Peers without a valid token must not occupy the connection limit.
+            () = wait_for_distrust => {
                 connection.as_mut().graceful_shutdown();
                 timeout(SHUTDOWN_TIMEOUT, connection).await.unwrap_or(Ok(()))
             }

@@ -14,12 +14,12 @@ use curlew_api::{DayReport, Overview, ProblemKind, VerdictPage, VerdictQuery};
 use curlew_crypto::Secret;
 use curlew_rules::SettlementDate;
 
-use crate::connection::ConnectionTrust;
 use crate::credentials::get_bearer_token;
 use crate::error::ApiError;
+use crate::revocation::{ConnectionTrust, Revocation};
 use crate::routes::QueryResult;
 use crate::routes::verdicts::parse_page_length;
-use crate::viewer_token::{ViewerKey, get_unix_seconds};
+use crate::viewer_token::{ViewerKey, ViewerSettings, get_unix_ms};
 use crate::{BackendError, Limits, Server, ServerError, web_page};
 
 /// The reads of the page, each with the result of the gateway's endpoint.
@@ -54,8 +54,9 @@ pub fn serve_firm_page<B: PageBackend>(
     backend: Arc<B>,
     validity: Duration,
 ) -> Result<(Server, String), ServerError> {
-    let key = Arc::new(ViewerKey::new(&Secret::generate()));
-    let token = key.issue_token(get_unix_seconds() + validity.as_secs());
+    let key = ViewerKey::new(ViewerSettings { secret: Secret::generate(), min_issue_unix_ms: 0 });
+    let now_unix_ms = get_unix_ms();
+    let token = key.issue_token(now_unix_ms, now_unix_ms / 1000 + validity.as_secs());
     let get_overview =
         async |State(backend): State<Arc<B>>| create_response(backend.get_overview().await);
     let list_verdicts = async |State(backend): State<Arc<B>>, query: QueryResult<VerdictQuery>| {
@@ -74,7 +75,10 @@ pub fn serve_firm_page<B: PageBackend>(
         .route("/v1/verdicts", get(list_verdicts))
         .route("/v1/certificates/{position}", get(get_certificate))
         .route("/v1/days/{date}", get(get_day_report))
-        .route_layer(middleware::from_fn_with_state(key, require_token))
+        .route_layer(middleware::from_fn_with_state(
+            Arc::new((key, Revocation::default())),
+            require_token,
+        ))
         .with_state(backend)
         .merge(web_page::build_router());
     Ok((web_page::serve_on_loopback(address, router, Limits::default())?, token))
@@ -85,20 +89,19 @@ fn create_response<T>(result: Result<T, BackendError>) -> Result<Json<T>, ApiErr
 }
 
 async fn require_token(
-    State(key): State<Arc<ViewerKey>>,
+    State(state): State<Arc<(ViewerKey, Revocation)>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if !get_bearer_token(request.headers())
-        .is_some_and(|it| key.verify_token(it, get_unix_seconds()))
-    {
+    let (key, revocation) = &*state;
+    if !get_bearer_token(request.headers()).is_some_and(|it| key.verify_token(it, get_unix_ms())) {
         return Err(ApiError::new(
             ProblemKind::Unauthorized,
             "expected the token that `curlew web` printed",
         ));
     }
     if let Some(trust) = request.extensions().get::<ConnectionTrust>() {
-        trust.mark_authenticated();
+        trust.add_token(revocation);
     }
     Ok(next.run(request).await)
 }

@@ -10,12 +10,12 @@ use axum::routing::get;
 use curlew_api::ProblemKind;
 
 use crate::body::BodyReader;
-use crate::connection::{ConnectionTrust, DrainSignal, Endpoint};
-use crate::credentials::{SharedCredentials, get_bearer_token, is_known_token};
+use crate::connection::{DrainSignal, Endpoint};
+use crate::credentials::{SharedCredentials, get_bearer_token};
 use crate::error::ApiError;
 use crate::overload::RetrySchedule;
 use crate::quota::{Quota, attach_permit};
-use crate::viewer_token::get_unix_seconds;
+use crate::revocation::ConnectionTrust;
 use crate::{
     ApiConfig, BackendError, GatewayBackend, HttpMetrics, Server, ServerError, monitoring, openapi,
     routes, web_page,
@@ -23,8 +23,8 @@ use crate::{
 
 /// Starts the gateway API and its web page, and returns once they listen.
 ///
-/// `/metrics` serves the result of
-/// `encode_metrics`, as in [`serve_monitoring`](crate::serve_monitoring).
+/// `/metrics` needs an API token, and serves the result of `encode_metrics`, as in
+/// [`serve_monitoring`](crate::serve_monitoring).
 pub async fn serve<B: GatewayBackend>(
     config: ApiConfig,
     backend: Arc<B>,
@@ -61,11 +61,12 @@ pub async fn serve<B: GatewayBackend>(
         companion = Some(Box::new(server));
     }
     let router = routes::build_router()
-        .route_layer(require_token(TokenKind::Api))
         .with_state(gateway.clone())
+        .merge(monitoring::build_metrics_router(encode_metrics))
+        .route_layer(require_token(TokenKind::Api))
         .merge(build_page_router(TokenKind::Any))
         .route("/openapi.json", get(openapi::get_description))
-        .merge(monitoring::build_router(check_readiness, encode_metrics));
+        .merge(monitoring::build_probe_router(check_readiness));
     let (router, drain_signal) = (web_page::add_fallbacks(router), gateway.drain_signal.clone());
     let endpoint = Endpoint { router, tls: Some(credentials), limits, metrics, drain_signal };
     let mut server = endpoint.start_server(listen_address)?;
@@ -113,19 +114,22 @@ async fn admit_request<B: GatewayBackend>(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let is_valid = |token| {
+    let find_token = |token| {
         let credentials = gateway.credentials.get_current();
-        (token_kind != TokenKind::Viewer && is_known_token(token, &credentials.token_digests))
-            || (token_kind != TokenKind::Api
-                && credentials.viewer_key.verify_token(token, get_unix_seconds()))
+        let find_viewer_token = || credentials.find_viewer_token(token);
+        match token_kind {
+            TokenKind::Api => credentials.find_api_token(token),
+            TokenKind::Viewer => find_viewer_token(),
+            TokenKind::Any => credentials.find_api_token(token).or_else(find_viewer_token),
+        }
     };
-    if !get_bearer_token(request.headers()).is_some_and(is_valid) {
+    let Some(revocation) = get_bearer_token(request.headers()).and_then(find_token) else {
         let detail = "expected `Authorization: Bearer TOKEN` with a token of this gateway";
         return Err(ApiError::new(ProblemKind::Unauthorized, detail));
-    }
+    };
     if let Some(trust) = request.extensions().get::<ConnectionTrust>() {
-        trust.mark_authenticated();
+        trust.add_token(&revocation);
     }
     let permit = gateway.requests.reserve_units(1)?;
-    Ok(attach_permit(next.run(request).await, permit))
+    Ok(attach_permit(revocation.guard_response(next.run(request)).await?, permit))
 }

@@ -29,7 +29,8 @@ pub async fn serve_monitoring(
     check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     encode_metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> Result<Server, ServerError> {
-    let router = add_fallbacks(build_router(check_readiness, encode_metrics));
+    let router = build_probe_router(check_readiness).merge(build_metrics_router(encode_metrics));
+    let router = add_fallbacks(router);
     let limits = Limits { connection_count: CONNECTION_COUNT, ..Limits::default() };
     Endpoint {
         router,
@@ -41,23 +42,24 @@ pub async fn serve_monitoring(
     .start_server(listen_address)
 }
 
-struct Probes {
-    check_readiness: Box<dyn Fn() -> Result<(), String> + Send + Sync>,
-    encode_metrics: Box<dyn Fn() -> String + Send + Sync>,
+type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
+type MetricsEncoder = Arc<dyn Fn() -> String + Send + Sync>;
+
+/// Serves `/health` and `/ready`, whose responses depend on no request.
+pub(crate) fn build_probe_router(
+    check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+) -> Router {
+    let router =
+        Router::new().route("/health", get(get_health)).route("/ready", get(get_readiness));
+    router.with_state(Arc::new(check_readiness) as ReadinessCheck)
 }
 
-pub(crate) fn build_router(
-    check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+/// Serves `/metrics`. On a quiet network, a gateway's counters show which member has received a payment.
+pub(crate) fn build_metrics_router(
     encode_metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> Router {
-    Router::new()
-        .route("/health", get(get_health))
-        .route("/ready", get(get_readiness))
-        .route("/metrics", get(get_metrics))
-        .with_state(Arc::new(Probes {
-            check_readiness: Box::new(check_readiness),
-            encode_metrics: Box::new(encode_metrics),
-        }))
+    let router = Router::new().route("/metrics", get(get_metrics));
+    router.with_state(Arc::new(encode_metrics) as MetricsEncoder)
 }
 
 /// Check that the process responds
@@ -72,16 +74,18 @@ async fn get_health() -> &'static str {
     (status = 200, description = "The gateway is ready", body = String),
     (status = 503, description = "The gateway is not ready; `detail` gives the reason"),
 ))]
-async fn get_readiness(State(probes): State<Arc<Probes>>) -> Result<&'static str, ApiError> {
-    (probes.check_readiness)().map_err(|reason| ApiError::new(ProblemKind::Unavailable, reason))?;
+async fn get_readiness(
+    State(check_readiness): State<ReadinessCheck>,
+) -> Result<&'static str, ApiError> {
+    check_readiness().map_err(|reason| ApiError::new(ProblemKind::Unavailable, reason))?;
     Ok("ready\n")
 }
 
 /// Get the metrics for Prometheus
-#[utoipa::path(get, path = "/metrics", tag = "monitoring", security(()), responses((
+#[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((
     status = 200, description = "The metrics", body = String,
     content_type = "application/openmetrics-text",
 )))]
-async fn get_metrics(State(probes): State<Arc<Probes>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPENMETRICS)], (probes.encode_metrics)())
+async fn get_metrics(State(encode_metrics): State<MetricsEncoder>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPENMETRICS)], encode_metrics())
 }

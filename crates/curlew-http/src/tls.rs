@@ -26,6 +26,11 @@ pub fn generate_tls_identity(
     Ok((parameters.self_signed(&key)?.pem(), key.serialize_pem()))
 }
 
+/// Fails unless a server can start with `certificate_file` and `key_file`.
+pub fn check_tls_identity(certificate_file: &Path, key_file: &Path) -> Result<(), ServerError> {
+    load_acceptor(certificate_file, key_file).map(drop)
+}
+
 pub(crate) fn load_acceptor(
     certificate_file: &Path,
     key_file: &Path,

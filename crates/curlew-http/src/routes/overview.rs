@@ -10,7 +10,7 @@ use curlew_api::{
 use super::{GatewayState, QueryResult};
 use crate::error::ApiError;
 use crate::recency::View;
-use crate::viewer_token::get_unix_seconds;
+use crate::viewer_token::get_unix_ms;
 use crate::{GatewayBackend, RecencyQuery};
 
 /// Get an overview of the network
@@ -47,9 +47,10 @@ pub(crate) async fn create_viewer_token<B: GatewayBackend>(
         let problem = Problem::new(ProblemKind::MalformedRequest, detail);
         return Err(problem.with_field("valid_seconds").into());
     }
-    let expiry_unix_seconds = get_unix_seconds() + valid_seconds;
+    let (now_unix_ms, credentials) = (get_unix_ms(), gateway.credentials.get_current());
+    let expiry_unix_seconds = now_unix_ms / 1000 + valid_seconds;
     Ok(Json(ViewerToken {
-        token: gateway.credentials.get_current().viewer_key.issue_token(expiry_unix_seconds),
+        token: credentials.viewer_key.issue_token(now_unix_ms, expiry_unix_seconds),
         expiry_unix_seconds,
         loopback_address: gateway.web_address.get().map(ToString::to_string),
     }))

@@ -7,6 +7,7 @@ mod messages;
 mod openapi;
 mod overload;
 mod resources;
+mod revocation;
 mod statements;
 mod submission;
 mod support;

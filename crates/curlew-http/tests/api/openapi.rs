@@ -168,7 +168,7 @@ async fn every_v1_operation_requires_token() {
     let mut checker = Checker::new(&fixture).await;
     let client = fixture.configure_http_client().build().unwrap();
     for (path, method, operation) in checker.list_operations() {
-        let needs_token = path.starts_with("/v1/");
+        let needs_token = path.starts_with("/v1/") || path == "/metrics";
         assert_eq!(operation["security"].is_null(), needs_token, "{path}");
         let url = fixture.get_url(&path.replace("{position}", "0").replace("{date}", DATE));
         let request = client.request(method.to_uppercase().parse().unwrap(), url);

@@ -9,7 +9,7 @@ use std::time::Duration;
 pub use backend::{POLICY_VERSION, TestBackend};
 use curlew_api::{PaymentRecord, Problem};
 use curlew_client::{Client, ClientConfig, ClientError};
-use curlew_http::{ApiConfig, HttpMetrics, Limits, Server};
+use curlew_http::{ApiConfig, HttpMetrics, Limits, Server, ServerError, ViewerSettings};
 use curlew_rules::{LimitRow, MemberDirectory, MemberId, Policy, ScreeningKey, SizeClass};
 use prometheus_client::registry::Registry;
 use reqwest::{Method, RequestBuilder, Response};
@@ -51,7 +51,7 @@ impl Fixture {
             certificate_file: write_file("certificate.pem", &certificate),
             key_file: write_file("key.pem", &key),
             token_digests: [&token, "second-token"].map(curlew_http::hash_token).into(),
-            viewer_secret: [1; 32].into(),
+            viewer: ViewerSettings { secret: [1; 32].into(), min_issue_unix_ms: 0 },
             web_listen_address: Some("127.0.0.1:0".parse().unwrap()),
             member: MemberId(0),
             directory: tokio::sync::watch::channel(
@@ -87,6 +87,10 @@ impl Fixture {
     pub async fn stop_server(&mut self) {
         self.server.take().unwrap().stop().await;
         self.backend.simulate_crash();
+    }
+
+    pub fn reload_credentials(&self) -> Result<(), ServerError> {
+        self.server.as_ref().unwrap().reload_credentials(&self.config)
     }
 
     pub async fn restart_server(&mut self) {

@@ -46,9 +46,9 @@ async fn viewer_token_survives_a_restart_but_not_a_new_key() {
     let mut fixture = Fixture::start().await;
     let viewer = fixture.client.create_viewer_token(VALIDITY).await.unwrap();
     let url = fixture.get_url("/v1/overview");
-    for (secret, expected) in [(fixture.config.viewer_secret.clone(), 200), ([2; 32].into(), 401)] {
+    for (secret, expected) in [(fixture.config.viewer.secret.clone(), 200), ([2; 32].into(), 401)] {
         fixture.stop_server().await;
-        fixture.config.viewer_secret = secret;
+        fixture.config.viewer.secret = secret;
         fixture.restart_server().await;
         assert_eq!(get_status_code(&fixture, Method::GET, &url, &viewer.token).await, expected);
     }

@@ -30,6 +30,7 @@ mod skipped_log;
 mod staleness;
 mod storage;
 mod totals;
+mod viewer_keys;
 mod waiters;
 
 use std::io;
@@ -46,6 +47,7 @@ use curlew_rules::MemberId;
 use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -175,6 +177,7 @@ async fn serve_gateway(
         handle.clone(),
         advice_lock.clone(),
     ));
+    let hangups = signal(SignalKind::hangup())?;
     let api_config = api_settings.build_api_config(&identity, member, directory);
     let keystore = identity.keystore.clone();
     let node_index = usize::from(member.0) + usize::from(replicas.own.0);
@@ -216,7 +219,7 @@ async fn serve_gateway(
     let drain = async {
         tokio::select! {
             result = shutdown => result?,
-            result = api_settings.reload_at_hangups(&server, api_config, &*keystore) => result?,
+            () = api_settings.reload_at_hangups(hangups, &server, api_config, &*keystore) => {}
         }
         let finish = async {
             let is_drained = drain_gateway(server, &handle).await;

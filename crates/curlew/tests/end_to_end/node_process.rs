@@ -1,11 +1,12 @@
 //! What a node's supervisor does to it: signals, resource limits and rotated credentials.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 
 use curlew_client::ClientConfig;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
 use crate::harness::{BackgroundProcess, EXECUTABLE, TestCluster, wait_until};
@@ -58,6 +59,50 @@ fn hangup_stops_no_node_and_reloads_the_certificate_and_tokens() {
     assert_eq!(read_pids(), expected_pids);
     // The commands that started the cluster have ended their connections.
     assert!(!read_file("cluster/nodes/f01-ledger/node.log").contains("operator closed"));
+}
+
+#[test]
+fn revocations_outlast_a_delayed_start_and_the_return_of_a_configuration() {
+    const CONFIG_FILE: &str = "cluster/nodes/m01/config.toml";
+    let (cluster, runtime) = (TestCluster::start(1), tokio::runtime::Runtime::new().unwrap());
+    let read_file = |name| fs::read_to_string(cluster.get_path(name)).unwrap();
+    let (config, first_token) = (read_file(CONFIG_FILE), read_file("cluster/clients/m01.token"));
+    let create_viewer_token = || {
+        let client = cluster.create_client("m01");
+        runtime.block_on(client.create_viewer_token(Duration::from_hours(1))).unwrap().token
+    };
+    let read_overview = |token: &str| {
+        cluster.write_file("cluster/clients/m01.token", token);
+        let client = cluster.create_client("m01");
+        let result = runtime.block_on(client.get_overview(Default::default()));
+        result.map_or_else(|error| error.get_problem().map(|it| it.status), |_| Some(200))
+    };
+    let viewer_token = create_viewer_token();
+    cluster.run_command("cluster stop m01").expect_success();
+
+    // The gateway reads its configuration, and then waits for its genesis file, which is a pipe.
+    let (pipe, setting) = (cluster.get_path("genesis.pipe"), "genesis_file = ");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    cluster.write_file(CONFIG_FILE, config.replace(setting, &format!("{setting}{pipe:?} # ")));
+    let mut command = cluster.build_command(&format!("gateway run --config {CONFIG_FILE}"));
+    let mut gateway = BackgroundProcess::spawn(&mut command, &cluster.get_path("gateway.log"));
+    let mut genesis_writer = fs::OpenOptions::new().write(true).open(pipe).unwrap();
+    let [first_digest, second_digest] =
+        [first_token.trim(), "second"].map(|it| curlew_http::hash_token(it).to_string());
+    cluster.write_file(CONFIG_FILE, config.replace(&first_digest, &second_digest));
+    rustix::process::kill_process(Pid::from_child(&gateway.0), Signal::HUP).unwrap();
+    genesis_writer.write_all(read_file("cluster/genesis.json").as_bytes()).unwrap();
+    drop(genesis_writer);
+    assert_eq!(wait_until("m01 responds", || read_overview(&first_token)), 401);
+    wait_until("m01 takes its new token", || read_overview("second").filter(|&it| it == 200));
+    assert_eq!(read_overview(&viewer_token), Some(401));
+
+    assert_eq!(gateway.stop_process(Signal::TERM), Some(0));
+    cluster.write_file(CONFIG_FILE, config);
+    cluster.write_file("cluster/clients/m01.token", &first_token);
+    cluster.run_command("cluster start m01").expect_success();
+    assert_eq!(read_overview(&create_viewer_token()), Some(200));
+    assert_eq!(read_overview(&viewer_token), Some(401));
 }
 
 #[tokio::test]
