@@ -8,6 +8,7 @@ mod list;
 mod ofac_csv;
 mod persons;
 mod plain;
+mod scanner;
 mod stated;
 mod tables;
 mod typed;

@@ -41,7 +41,9 @@ pub use member_totals::{CounterpartyTotal, MemberTotals, SentTotals};
 pub use normalization::is_bic;
 pub use objects_only::ObjectsOnly;
 pub use outcome::Outcome;
-pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder, is_screened};
+pub use parties::{
+    GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder, is_screened, is_spreadsheet_error,
+};
 pub use payment::{Payment, PublicTerms, TransactionKind};
 pub use policy::{
     Eligibility, Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
@@ -69,5 +71,6 @@ pub use variants::{
     find_shortened_business_name, format_person_name, has_business_term, has_valid_check_digits,
     is_common_word, is_distinctive_name, is_identifier_label, is_incomplete_name, is_initial,
     is_institution, is_patronymic, is_rounded_number, list_address_identifiers, list_address_words,
-    list_declared_bics, list_leading_names, may_be_person, parse_given_names,
+    list_declared_bics, list_embedded_identifiers, list_leading_names, may_be_person,
+    parse_given_names,
 };

@@ -419,7 +419,8 @@ pub fn is_screened(text: &str) -> bool {
     matches!(&*letters, "NAN" | "Nan") || (letters.eq_ignore_ascii_case("nil") && text != "<nil>")
 }
 
-fn is_spreadsheet_error(text: &str) -> bool {
+/// Whether `text` is what a spreadsheet shows for a formula that has failed, such as `#REF!`.
+pub fn is_spreadsheet_error(text: &str) -> bool {
     let Some(code) = text.trim().strip_prefix('#') else { return text.starts_with("Err:5") };
     (code.ends_with(['!', '?']) && !code.contains(' '))
         || MISSING_VALUE_ERRORS.iter().any(|error| error.eq_ignore_ascii_case(code))

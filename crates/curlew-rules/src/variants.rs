@@ -20,7 +20,7 @@ pub use ambiguity::{
 };
 use arrayvec::ArrayVec;
 use embedded::{Embedded, derive_tail_keys};
-pub use embedded::{has_valid_check_digits, is_common_word};
+pub use embedded::{has_valid_check_digits, is_common_word, list_embedded_identifiers};
 pub use given_names::{is_initial, is_institution, is_patronymic, parse_given_names};
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
@@ -123,8 +123,11 @@ pub fn expand_listed_identifier(identifier: &str) -> Vec<ScreeningKey> {
 /// needs none.
 pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
     let text = unify_characters(identifier);
+    // A BIC may start like a label, as `IMOQNLAAXXX` does.
+    let literal_code = NormalizedText::new(&text).remove_punctuation();
     let code = identifiers::extract_code(&text.to_uppercase())
-        .unwrap_or_else(|| NormalizedText::new(&text).remove_punctuation());
+        .filter(|_| !crate::is_bic(text.trim().to_ascii_uppercase().as_bytes()))
+        .unwrap_or(literal_code);
     let institution = code.as_identifier();
     // A name of 12 letters has the syntax of a terminal's address.
     let is_listed = || {

@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 
 use curlew_rules::{
     EntryKind, MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
-    is_incomplete_name, is_institution, list_leading_names,
+    is_incomplete_name, is_institution, list_embedded_identifiers, list_leading_names,
 };
 use regex::Regex;
 
-use super::entry::{NAME_SEPARATOR, is_number};
+use super::entry::{NAME_SEPARATOR, is_number, iter_email_addresses};
 use super::persons::{is_family_name, is_name_with_bic_syntax, parse_given_names, remove_remark};
+use super::scanner::{TextKind, find_bics, find_numbers};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 use crate::table::is_date;
 
@@ -141,6 +142,14 @@ pub(super) fn split_type_label(line: &str) -> (EntryKind, &str) {
 pub(super) fn split_line(line: &str) -> LineValues {
     let text = remove_item_mark(line);
     let mut result = split_value(text);
+    let identifiers = list_embedded_identifiers(text);
+    // The groups of a printed IBAN or LEI are no values of their own.
+    let unlabeled_code = compact_identifier(&LABEL.replace(text, ""));
+    if matches!(classify_identifier(&unlabeled_code), Some(Scheme::Iban | Scheme::Lei))
+        && LABEL.find(text).is_none_or(|label| is_label(label.as_str()))
+    {
+        return result;
+    }
     let aliases = NAME_SEPARATOR.split(text).filter(|alias| *alias != text);
     let aliases = Vec::from_iter(aliases.map(|alias| alias.trim_matches([' ', ',', ':', ')'])));
     // `BIC/123456` may be two values, or one account at the bank.
@@ -229,10 +238,53 @@ pub(super) fn split_line(line: &str) -> LineValues {
     if let Some(code) = codes.find(|code| is_family_name(code, text)) {
         result.family_names.push(code.to_owned());
     }
+    result.possible_values.retain(|value| {
+        let code = compact_identifier(value);
+        let is_group = |identifier: &String| {
+            identifier.len() > code.len() && identifier.to_ascii_uppercase().starts_with(&code)
+        };
+        !(value.contains(char::is_numeric) && identifiers.iter().any(is_group))
+    });
+    add_scanned_values(text, identifiers, &mut result);
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
     result.leading_words.retain(|word| seen_values.insert(word.clone()));
     result
+}
+
+/// Adds the `identifiers`, BICs, email addresses and joined numbers in `text` that `result` lacks, and the name
+/// beside them.
+fn add_scanned_values(text: &str, mut identifiers: Vec<String>, result: &mut LineValues) {
+    let bics = find_bics(text, TextKind::Prose).into_iter();
+    let is_certain = |code: &str| code.contains(char::is_numeric) || code.ends_with("XXX");
+    // One word such as `MEMBER012345678` is one identifier.
+    let is_one_word = text.chars().all(char::is_alphanumeric);
+    let bics = bics.filter(|bic| !is_one_word && (bic.is_declared || is_certain(&bic.code)));
+    identifiers.extend(bics.map(|bic| bic.code));
+    identifiers.extend(iter_email_addresses(text).map(str::to_owned));
+    // In `PAYER 0000017` and `ACCT-1234567`, the word is a prefix of the only identifier.
+    let numbers = find_numbers(text, TextKind::Prose);
+    let outer_count = numbers.iter().filter(|it| it.bytes().all(|it| it.is_ascii_digit())).count();
+    if outer_count > 1 || text.split_whitespace().filter(|word| is_word(word)).count() > 1 {
+        identifiers.extend(numbers);
+    }
+    let known_codes = Vec::from_iter(
+        result.values.iter().chain(&result.possible_values).map(|it| compact_identifier(it)),
+    );
+    identifiers.retain(|identifier| !known_codes.contains(&compact_identifier(identifier)));
+    if identifiers.is_empty() {
+        return;
+    }
+    let is_name_word = |word: &&str| {
+        !identifiers.iter().any(|identifier| word.contains(&**identifier))
+            && !is_identifier_label(trim_word(word))
+    };
+    let name = Vec::from_iter(text.split_whitespace().filter(is_name_word)).join(" ");
+    let name = name.trim_matches([' ', ',', ':', '-', '–', '—', '/']);
+    if name != text && is_name(name) && name.split_whitespace().any(is_word) {
+        result.possible_values.extend(split_value(name).values);
+    }
+    result.possible_values.extend(identifiers);
 }
 
 /// Returns `Family, Given` from the start of `text`, if other text accompanies it. With

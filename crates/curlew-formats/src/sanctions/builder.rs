@@ -1,6 +1,6 @@
 //! Turns the entries of any list format into keys and a coverage report.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, KeyBasis, ListedKey, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey,
@@ -58,12 +58,20 @@ pub(super) struct ListBuilder {
     ambiguous_lines: Vec<u64>,
     /// What the first of `ambiguous_lines` matches only as a person.
     first_shortened_name: Option<String>,
-    short_numbers: HashSet<String>,
+    /// Whether numbers of fewer than [`MIN_NUMBER_DIGIT_COUNT`] digits are listed.
+    keeps_short_numbers: bool,
+    /// Those that are not, each with the reference of its first entry.
+    short_numbers: BTreeMap<String, String>,
     warnings: Vec<String>,
     warning_count: usize,
 }
 
 impl ListBuilder {
+    /// Returns the builder of a member's own list, in which each number is intended.
+    pub(super) fn with_short_numbers() -> Self {
+        Self { keeps_short_numbers: true, ..Self::default() }
+    }
+
     /// Adds the `whole_text` on `line` of a plain list.
     pub(super) fn add_line(&mut self, line: u64, whole_text: &str) -> Result<(), InputError> {
         let normalized_line = normalize_label(whole_text);
@@ -148,6 +156,10 @@ impl ListBuilder {
                     is_standard = self.count_standard_identifier(entry_index, identifier);
                 }
             }
+            // As in an official list, a number matches without its punctuation.
+            if index < values.len() && is_number(value) && !value.split_whitespace().any(is_word) {
+                self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(value));
+            }
             // The words of `Li, Yi` and `Bo Yi Xu` are too short for `is_word`.
             let is_phrase = value.contains([',', ' ']) && !value.contains(char::is_numeric);
             let has_word = is_phrase || !value.is_ascii() || value.split_whitespace().any(is_word);
@@ -207,13 +219,16 @@ impl ListBuilder {
         let entry_index =
             *self.entry_indices_by_reference.entry(reference.clone()).or_insert(next_index);
         if entry_index == next_index {
-            self.entries.push(ListEntry { reference, name });
+            self.entries.push(ListEntry { reference: reference.clone(), name });
         } else if !is_alias {
             self.entries[entry_index as usize].name = name;
         }
-        let short_numbers = names.iter().chain(&identifiers).filter(|text| is_short_number(text));
-        self.short_numbers.extend(short_numbers.cloned());
-        for name in names.iter().filter(|name| !is_short_number(name)) {
+        let keeps_short_numbers = self.keeps_short_numbers;
+        let is_omitted = |text: &str| !keeps_short_numbers && is_short_number(text);
+        for number in names.iter().chain(&identifiers).filter(|text| is_omitted(text)) {
+            self.short_numbers.entry(number.clone()).or_insert_with(|| reference.clone());
+        }
+        for name in names.iter().filter(|name| !is_omitted(name)) {
             let mut keys = expand_listed_name(name, kind);
             self.names.extend(keys.first());
             self.count_ambiguity(entry_index, name, kind);
@@ -221,7 +236,10 @@ impl ListBuilder {
             keys.dedup();
             self.add_keys(entry_index, &keys);
         }
-        for identifier in identifiers.iter().filter(|identifier| !is_short_number(identifier)) {
+        let mut seen_identifiers = HashSet::new();
+        for identifier in
+            identifiers.iter().filter(|it| !is_omitted(it) && seen_identifiers.insert(*it))
+        {
             let keys = expand_listed_identifier(identifier);
             self.add_keys(entry_index, &keys);
             if !self.count_standard_identifier(entry_index, identifier) {
@@ -327,9 +345,14 @@ impl ListBuilder {
             self.warnings.push(format!("{count} more warnings are omitted"));
         }
         if let count @ 1.. = self.short_numbers.len() {
+            let numbers = self.short_numbers.iter().take(MAX_WARNING_COUNT);
+            let numbers =
+                numbers.map(|(number, reference)| format!("{number} (entry {reference})"));
+            let numbers = Vec::from_iter(numbers).join(", ");
+            let ending = if count > MAX_WARNING_COUNT { ", ..." } else { "" };
             self.warnings.push(format!(
                 "numbers of fewer than {MIN_NUMBER_DIGIT_COUNT} digits are not loaded, because \
-                 unrelated accounts have them too; the list has {count}"
+                 unrelated accounts have them too: {numbers}{ending}; the list has {count}"
             ));
         }
         let count_identifiers =

@@ -2,9 +2,10 @@
 
 use std::sync::LazyLock;
 
-use curlew_rules::{EntryKind, is_distinctive_name, is_placeholder};
+use curlew_rules::{EntryKind, is_distinctive_name, is_placeholder, list_embedded_identifiers};
 use regex::Regex;
 
+use super::scanner::{FoundBic, TextKind, count_digits, find_bics, find_numbers, is_date};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier, is_imo_number};
 
 /// A label that contains one of these introduces a description and not an identifier.
@@ -45,15 +46,10 @@ const MIN_ADDRESS_LENGTH: usize = 25;
 /// The fewest digits of a number that identifies a party. Years and list markers have fewer.
 pub(super) const MIN_NUMBER_DIGIT_COUNT: usize = 6;
 
-/// One or more BICs after their label, each possibly in groups and followed by a remark.
-static LABELED_BICS: LazyLock<Regex> = LazyLock::new(|| {
-    let label = r"(?i:\b(?:swift|bic)(?:[ /-]*(?:bic|codes?|no\.?|number|address))*\)?[\s:.-]*)";
-    let separator = r"(?:\s*\([^()]{1,60}\))?\s*(?:[,;/]|and)\s*";
-    Regex::new(&format!("{label}({BIC_PATTERN}(?:{separator}{BIC_PATTERN})*)"))
-        .expect("valid pattern")
+/// Separates the values in a cell of identifiers, and a value from its label.
+static VALUE_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"[;,|:\r\n\t]|\s[-–—/]\s|\(\w\)|\s(?:and|or)\s").expect("valid pattern")
 });
-static BIC: LazyLock<Regex> = LazyLock::new(|| Regex::new(BIC_PATTERN).expect("valid pattern"));
-const BIC_PATTERN: &str = r"\b[A-Z]{4} ?[A-Z]{2} ?[A-Z0-9]{2}(?:[A-Z0-9]{3})?\b";
 
 /// A vessel, tax or registration number, a call sign or a wallet address after its label.
 static LABELED_CODE: LazyLock<Regex> = LazyLock::new(|| {
@@ -73,18 +69,20 @@ const NUMBER_LABELS: &str = "IMO|MMSI|INN|TIN|OGRN(?:IP)?|OKPO|UNP|ИНН|ОГР
 pub(super) static NAME_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
     let abbreviations = r"(?:[af]\.k\.a|[af]/k/a|d/b/a|t/a|(?-i:aka|fka|dba))\b\.?";
     let phrases = r"(?:(?:also|formerly) known as|(?:trading|doing business) as|formerly)\b";
-    Regex::new(&format!(r"(?i);| / | (?-i:[b-z])\) |\(?\b(?:{abbreviations}|{phrases})"))
+    Regex::new(&format!(r"(?i)[;|\r\n]| / | (?-i:[b-z])\) |[ (](?-i:AKA|FKA|DBA)[ :]|\(?\b(?:{abbreviations}|{phrases})"))
         .expect("valid pattern")
-});
-
-static DATE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^(?:\d\d?[./-]\d\d?[./-]\d{4}|\d{4}[./-]\d\d?[./-]\d\d?)$").expect("valid pattern")
 });
 
 /// Whether `word` has the digits of an identifier and is no date.
 pub(super) fn is_number(word: &str) -> bool {
-    word.bytes().filter(u8::is_ascii_digit).count() >= MIN_NUMBER_DIGIT_COUNT
-        && !DATE.is_match(word)
+    count_digits(word) >= MIN_NUMBER_DIGIT_COUNT && !is_date(word)
+}
+
+/// Returns the email addresses in `text`.
+pub(super) fn iter_email_addresses(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split_whitespace().filter(|word| word.contains('@'));
+    let contacts = words.flat_map(|word| CONTACT.find_iter(word)).map(|contact| contact.as_str());
+    contacts.filter(|contact| contact.contains('@'))
 }
 
 #[derive(Default)]
@@ -157,7 +155,7 @@ impl Entry {
             return self.add_contacts(value);
         }
         if DESCRIPTIVE_LABEL_TERMS.split('|').any(|term| lowercase_label.contains(term)) {
-            return;
+            return self.add_remarks(value);
         }
         if CODE_LABEL_TERMS.iter().any(|term| lowercase_label.contains(term))
             && !is_placeholder(value)
@@ -208,6 +206,28 @@ impl Entry {
         }
     }
 
+    /// Adds the `cell` of a column of identifiers, with a warning if it has text and none of them.
+    pub(super) fn add_identifier_cell(&mut self, cell: &str) {
+        let identifier_count = self.identifiers.len();
+        self.add_identifier(cell);
+        if self.identifiers.len() == identifier_count && !is_placeholder(cell) {
+            self.warnings.push(format!("{cell:?} has no identifier, and is not loaded"));
+        }
+    }
+
+    /// Adds each value in the `cell` of a member's own list, even if it has the syntax of no identifier.
+    pub(super) fn add_declared_identifiers(&mut self, cell: &str) {
+        self.identifiers.push(cell.to_owned());
+        let parts =
+            cell.split([';', '|', ',', '\r', '\n', '\t']).flat_map(|part| part.split(" / "));
+        for part in parts.map(str::trim).filter(|part| !is_placeholder(part)) {
+            self.add_extracted_identifier(part, cell);
+        }
+        if classify_identifier(&compact_identifier(cell)).is_none() {
+            self.add_numbers(cell);
+        }
+    }
+
     /// Adds the email addresses, web addresses and telephone numbers in `text`.
     pub(super) fn add_contacts(&mut self, text: &str) {
         for contact in CONTACT.captures_iter(text) {
@@ -221,29 +241,47 @@ impl Entry {
         }
     }
 
-    /// Adds the numbers, BICs, LEIs and IBANs in `text`, which is prose about identifiers.
+    /// Adds the identifiers in `text`, which has only those and their labels.
     pub(super) fn add_numbers(&mut self, text: &str) {
         let words =
             text.split(|character: char| character.is_whitespace() || ",;:()|".contains(character));
-        for word in
-            words.map(|word| word.trim_matches(|character: char| !character.is_alphanumeric()))
-        {
-            if is_number(word) {
-                self.identifiers.push(word.to_owned());
-                self.guessed_values.extend((word != text.trim()).then(|| word.to_owned()));
-            }
+        let words = words.map(|word| word.trim_matches(|it: char| !it.is_alphanumeric()));
+        // A register's prefix makes a short number an identifier, as in `HRB 12345`.
+        let is_code = |part: &&str| {
+            is_number(part)
+                || (count_digits(part) >= 3
+                    && part.contains(char::is_uppercase)
+                    && !part.contains(char::is_lowercase))
+        };
+        let parts = VALUE_SEPARATOR.split(text).map(|part| part.trim().trim_end_matches('.'));
+        for value in words.chain(parts).filter(is_code) {
+            self.add_extracted_identifier(value, text);
         }
-        self.add_remarks(text);
+        self.add_scanned_identifiers(text, TextKind::Identifiers);
     }
 
-    /// Adds the labeled codes, and the LEIs, IBANs and IMO numbers with valid check digits, in prose.
+    /// Adds the identifiers in the prose `text`.
     pub(super) fn add_remarks(&mut self, text: &str) {
-        for captures in LABELED_BICS.captures_iter(text) {
-            let codes = BIC.find_iter(&captures[1]).map(|code| compact_identifier(code.as_str()));
-            for bic in codes.filter(|code| classify_identifier(code).is_some()) {
-                self.identifiers.push(bic.clone());
-                self.declared_bics.push(bic);
-            }
+        self.add_scanned_identifiers(text, TextKind::Prose);
+    }
+
+    /// Adds the identifier `value`, which is `text` or a part of it that may be none.
+    fn add_extracted_identifier(&mut self, value: &str, text: &str) {
+        self.identifiers.push(value.to_owned());
+        self.guessed_values.extend((value != text.trim()).then(|| value.to_owned()));
+    }
+
+    /// Adds what the syntax of each part of `text` shows to be an identifier, and the codes that only a label does.
+    fn add_scanned_identifiers(&mut self, text: &str, kind: TextKind) {
+        for FoundBic { code, is_declared } in find_bics(text, kind) {
+            self.add_extracted_identifier(&code, text);
+            self.declared_bics.extend(is_declared.then_some(code));
+        }
+        self.identifiers.extend(list_embedded_identifiers(text));
+        for value in
+            find_numbers(text, kind).iter().map(String::as_str).chain(iter_email_addresses(text))
+        {
+            self.add_extracted_identifier(value, text);
         }
         let codes = LABELED_CODE.captures_iter(text).map(|captures| captures.extract::<1>().1[0]);
         self.identifiers.extend(codes.filter(|code| !is_placeholder(code)).map(str::to_owned));
@@ -252,8 +290,7 @@ impl Entry {
         let has_imo_label = text.contains("IMO");
         let has_wallet_label = text.to_lowercase().contains("wallet");
         let is_identifier = |word: &&str| {
-            matches!(classify_identifier(word), Some(Scheme::Lei | Scheme::Iban))
-                || (has_imo_label && is_imo_number(word))
+            (has_imo_label && is_imo_number(word))
                 || (has_wallet_label && word.len() >= MIN_ADDRESS_LENGTH)
         };
         self.identifiers.extend(words.filter(is_identifier).map(str::to_owned));

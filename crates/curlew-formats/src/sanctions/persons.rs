@@ -49,9 +49,14 @@ pub(super) fn ends_with_family_name(name: &str) -> bool {
 pub(super) fn is_family_name(value: &str, line: &str) -> bool {
     let code = value.to_ascii_uppercase();
     classify_identifier(&code) == Some(Scheme::Bic)
-        && (FAMILY_NAMES.contains(&*code) || has_one_given_name(value, line))
+        && (is_known_family_name(&code) || has_one_given_name(value, line))
         && !is_institution(line)
         && !has_bic_label(line)
+}
+
+/// Whether `code`, in upper case, is a frequent family name with the syntax of a BIC.
+pub(super) fn is_known_family_name(code: &str) -> bool {
+    FAMILY_NAMES.contains(code)
 }
 
 /// Whether `line` is the possible BIC `value` with a given name, and not with the name of that bank. A
@@ -69,7 +74,7 @@ fn has_one_given_name(value: &str, line: &str) -> bool {
 }
 
 /// Whether `code`, which has the syntax of a BIC, is not spelled like a word, as with the location code `MM`.
-fn resembles_bic(code: &str) -> bool {
+pub(super) fn resembles_bic(code: &str) -> bool {
     let has_vowel = |part: &str| part.contains(['A', 'E', 'I', 'O', 'U', 'Y']);
     code.contains(char::is_numeric)
         || code.ends_with("XXX")

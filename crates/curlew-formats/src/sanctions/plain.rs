@@ -5,14 +5,14 @@ use std::sync::LazyLock;
 
 use curlew_rules::{
     MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, has_business_term,
-    is_distinctive_name, is_incomplete_name, is_rounded_number, is_screened,
+    is_distinctive_name, is_incomplete_name, is_rounded_number, is_screened, is_spreadsheet_error,
 };
 use regex::Regex;
 
 use super::annotations::{remove_comment, split_line};
 use super::builder::ListBuilder;
 use super::labels::{COLONS, NormalizedLine, normalize_label};
-use super::typed::TYPED_FORM;
+use super::typed::{SPREADSHEET_ERROR, TYPED_FORM};
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{classify_identifier, compact_identifier};
@@ -74,6 +74,12 @@ fn read_lines(
     let mut rows = RowReader::new(source.into_stream(), b'\t');
     let (mut has_comment, mut entry_count, mut error_line) = (false, 0, None);
     while let Some(row) = rows.read_row()? {
+        // A comment such as `#why?` is in lower case, unlike `#REF!`.
+        let first_cell = row.get(0).trim_end_matches([',', ';']);
+        let may_be_comment = first_cell.starts_with('#') && first_cell.contains(char::is_lowercase);
+        if is_spreadsheet_error(first_cell) && !may_be_comment {
+            return Err(InputError::new(SPREADSHEET_ERROR).with_line(row.line));
+        }
         // `#123` is an identifier.
         if row.get(0).strip_prefix('#').is_some_and(|rest| !rest.starts_with(char::is_numeric)) {
             has_comment = true;

@@ -87,6 +87,10 @@ pub(super) fn read_list(
         "Name Non-Latin Script",
         "Other Information",
         national_id_details,
+        match layout {
+            Layout::Ofsi => "Passport Details",
+            _ => "Passport additional information",
+        },
         national_id,
         "Passport Number",
         "Business registration number (s)",
@@ -116,22 +120,22 @@ fn read_entries<const COUNT: usize>(
 }
 
 /// The UK lists have one row for each combination of an entry's names, addresses and numbers.
-fn convert_uk_row(cells: [&str; 19]) -> Result<Entry, InputError> {
+fn convert_uk_row(cells: [&str; 20]) -> Result<Entry, InputError> {
     let [reference, name_type, kind_name, phones, emails, websites, rest @ ..] = cells;
-    let [given_names @ .., family_name, non_latin_name, remarks, id_details, _, _, _, _] = rest;
+    let [names @ .., remarks, id_details, passport_details, _, _, _, _] = rest;
+    let [given_names @ .., family_name, non_latin_name] = names;
     let mut entry = Entry::new(reference, kind_name);
     entry.is_alias = !name_type.eq_ignore_ascii_case("primary name");
     entry.add_name_parts(&given_names, family_name);
     entry.add_name(non_latin_name);
-    entry.add_remarks(remarks);
-    entry.add_remarks(id_details);
+    [remarks, id_details, passport_details].into_iter().for_each(|text| entry.add_remarks(text));
     for section in OFSI_NUMBER_SECTION.captures_iter(remarks) {
         entry.add_numbers(&section[1]);
     }
     let sections = OFSI_CONTACT_SECTION.captures_iter(remarks).map(|it| it.extract::<1>().1[0]);
     sections.chain([phones, emails, websites]).for_each(|text| entry.add_contacts(text));
     for numbers in &rest[rest.len() - 4..] {
-        entry.add_identifier(numbers);
+        entry.add_identifier_cell(numbers);
     }
     Ok(entry)
 }
@@ -152,7 +156,7 @@ fn convert_target(
     for value in
         split_nested_record(identifiers).map_err(|error| error.with_field("identifiers"))?
     {
-        entry.add_identifier(&value);
+        entry.add_identifier_cell(&value);
     }
     entry.add_contacts(phones);
     entry.add_contacts(emails);

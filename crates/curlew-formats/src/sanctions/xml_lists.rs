@@ -143,7 +143,7 @@ fn convert_un_entry(element: &Element) -> Entry {
             let names = descendant.text().split(';');
             names.for_each(|name| entry.add_name(name));
         }
-        ("INDIVIDUAL_DOCUMENT", "NUMBER") => entry.add_identifier(descendant.text()),
+        ("INDIVIDUAL_DOCUMENT", "NUMBER") => entry.add_identifier_cell(descendant.text()),
         (_, "COMMENTS1" | "NOTE") => entry.add_remarks(descendant.text()),
         _ => {}
     });

@@ -6,6 +6,7 @@ mod common;
 mod embedded;
 mod encodings;
 mod labels;
+mod list_cells;
 mod mixed_text;
 mod name_parts;
 mod readings;

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use unicode_normalization::char::is_combining_mark;
 
 use super::identifiers::derive_bank_key;
-use super::party_keys::{Candidate, Rank};
+use super::party_keys::{Candidate, Rank, unify_characters};
 use super::tables::LOOKALIKES;
 use crate::ScreeningKey;
 use crate::normalization::{NormalizedText, has_byte, is_country_code, is_serial_number_prefix};
@@ -149,6 +149,56 @@ pub(super) fn derive_checksummed_keys(text: &str) -> SmallVec<[ScreeningKey; 2]>
         scanner.find_leis();
         scanner.result.keys
     })
+}
+
+/// Returns the IBANs, LEIs and wallet addresses in the `text` of a list, without their separators. The
+/// scanner of payments finds them, so both sides agree on where one starts and ends.
+pub fn list_embedded_identifiers(text: &str) -> Vec<String> {
+    let text = unify_characters(text);
+    let mut identifiers = Vec::new();
+    let mut add_ranges = |scanner: &Scanner, ranges: &[Range<usize>]| {
+        let texts =
+            ranges.iter().map(|it| String::from_utf8_lossy(&scanner.characters[it.clone()]));
+        identifiers.extend(texts.map(Cow::into_owned));
+    };
+    Scanner::scan_text(&text, |mut scanner| {
+        scanner.find_ibans();
+        let is_lei = |range: &Range<usize>| {
+            // A list may join an LEI to the next label, or print it in groups.
+            let is_grouped = scanner.is_aligned(range)
+                && !scanner.characters[range.clone()].iter().any(u8::is_ascii_lowercase)
+                && (1..LEI_LENGTH).all(|it| it % 2 == 0 || !scanner.is_boundary[range.start + it]);
+            (is_grouped || scanner.is_within_word(range))
+                && scanner.code[range.clone()].iter().any(u8::is_ascii_alphabetic)
+                && scanner.has_lei_syntax(range)
+        };
+        add_ranges(&scanner, &scanner.established);
+        add_ranges(&scanner, &Vec::from_iter(scanner.iter_windows(LEI_LENGTH).filter(is_lei)));
+    });
+    // Testing a wallet's checksum at every offset of prose would take most of the time of loading a list.
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric());
+    for word in words.filter(|word| word.len() >= MIN_WALLET_LENGTH) {
+        Scanner::scan_text(word, |mut scanner| {
+            scanner.find_ibans();
+            let iban_count = scanner.established.len();
+            scanner.find_ethereum_addresses();
+            scanner.find_base58_addresses();
+            scanner.find_bech32_addresses();
+            add_ranges(&scanner, &scanner.established[iban_count..]);
+            // Other wallets alternate letters and digits, unlike numbers that are joined to their labels.
+            let runs = scanner
+                .code
+                .chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
+            let longest_number = runs.filter(|run| run[0].is_ascii_digit()).map(<[u8]>::len).max();
+            let is_hexadecimal = scanner.code.iter().all(u8::is_ascii_hexdigit);
+            if scanner.established.len() == iban_count
+                && longest_number.is_some_and(|length| length < 7 || is_hexadecimal)
+            {
+                add_ranges(&scanner, std::slice::from_ref(&(0..word.len())));
+            }
+        });
+    }
+    identifiers
 }
 
 /// Returns the keys by which a longer word matches the wallets in the listed `text`. One whose syntax or
@@ -363,14 +413,18 @@ impl Scanner<'_> {
         }
     }
 
+    /// Whether `range` has valid check digits, and is no part of another identifier.
+    fn has_lei_syntax(&self, range: &Range<usize>) -> bool {
+        let lei = &self.code[range.clone()];
+        lei[LEI_LENGTH - 2..].iter().all(u8::is_ascii_digit)
+            && !self.is_within_identifier(range)
+            && has_valid_check_digits(lei.iter())
+    }
+
     /// One window in 97 has the check digits of an LEI, so only a word establishes one.
     fn find_leis(&mut self) {
         for range in self.iter_windows(LEI_LENGTH) {
-            let lei = &self.code[range.clone()];
-            if !lei[LEI_LENGTH - 2..].iter().all(u8::is_ascii_digit)
-                || self.is_within_identifier(&range)
-                || !has_valid_check_digits(lei.iter())
-            {
+            if !self.has_lei_syntax(&range) {
                 continue;
             }
             match self.is_aligned(&range) && self.is_within_word(&range) {

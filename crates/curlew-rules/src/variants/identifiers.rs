@@ -320,9 +320,12 @@ pub(super) fn derive_listed_keys(identifier: &str, keys: &mut Vec<ScreeningKey>)
             code.as_bytes(),
         )));
     }
-    let code = code.unwrap_or_else(|| NormalizedText::new(identifier));
-    if code.is_bic() && keys.contains(&ScreeningKey::from_normalized(code.as_identifier())) {
-        keys.push(ScreeningKey::for_bank(&code.as_bytes()[..4], &code.as_bytes()[4..6]));
+    // A BIC may start like a label, as `IMOQNL2AXXX` does, so the literal text stays a reading.
+    let is_literal = code.is_none() || !identifier.trim().contains([' ', ':']);
+    for code in code.into_iter().chain(is_literal.then(|| NormalizedText::new(identifier))) {
+        if code.is_bic() && keys.contains(&ScreeningKey::from_normalized(code.as_identifier())) {
+            keys.push(ScreeningKey::for_bank(&code.as_bytes()[..4], &code.as_bytes()[4..6]));
+        }
     }
 }
 

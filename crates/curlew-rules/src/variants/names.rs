@@ -199,7 +199,9 @@ pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<Scr
         }
         if matches!(kind, EntryKind::Person | EntryKind::Unknown)
             && let Some((family_name, given_names)) = spelling.split_once(',')
-            && is_distinctive_name(given_names)
+            && (kind == EntryKind::Person
+                || is_distinctive_name(given_names)
+                || (!has_business_term(given_names) && !given_names.contains(char::is_numeric)))
         {
             // A family name may have a business term or one letter, as in `Doe West, Jane`.
             keys.push(derive_name_key(&Words::new(&format!("{given_names} {family_name}"))));
@@ -462,7 +464,8 @@ fn list_positional_splits<'a>(
 /// middle initials.
 fn add_name_parts((given_names, family_name): (Vec<&str>, String), keys: &mut Vec<ScreeningKey>) {
     let [first_name, middle_names @ ..] = &given_names[..] else { return };
-    let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
+    let is_initial =
+        |part: &&str| Words::new(part).count_characters() < 2 && !part.contains(is_syllabic);
     if [*first_name, &family_name].iter().any(is_initial) {
         return;
     }
@@ -487,6 +490,12 @@ fn add_name_parts((given_names, family_name): (Vec<&str>, String), keys: &mut Ve
         add_parts([first_name, &initials, &family_name]);
         add_parts([&family_name, first_name, &initials]);
     }
+}
+
+/// Whether `letter` is of a script in which one character is a whole name, such as Han.
+fn is_syllabic(letter: char) -> bool {
+    letter.is_alphabetic()
+        && matches!(letter, '\u{2e80}'..='\u{a4cf}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..)
 }
 
 /// Returns the given names and the family name. That precedes a comma, or is the only part in
