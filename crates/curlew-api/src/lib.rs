@@ -47,8 +47,8 @@ pub use overview::{
     TransactionCounts, ViewerToken, ViewerTokenQuery,
 };
 pub use payment::{
-    PaymentLookup, PaymentQuery, PaymentResult, PaymentState, PaymentStatus, PaymentUpdate,
-    RefusalReason, SubmitQuery, Wait,
+    PaymentLookup, PaymentQuery, PaymentResult, PaymentSelector, PaymentState, PaymentStatus,
+    PaymentUpdate, RefusalReason, SubmitQuery, Wait,
 };
 pub use problem::{ItemOutcome, Problem, ProblemKind};
 pub use reaudit::{

@@ -1,10 +1,31 @@
 //! Submission parameters and payment states.
 
-use curlew_rules::{Finality, Outcome, SanctionsMatch};
+use curlew_rules::{Finality, Outcome, PaymentRecord, SanctionsMatch};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{LatestReaudits, Problem, Verdicts};
+
+/// An item of a lookup or a void: a `payment_id`, or a whole payment. The latter matches only a payment with the
+/// same content, and gets a conflict otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum PaymentSelector {
+    /// Any payment with this id.
+    Id(String),
+    /// This payment.
+    Content(Box<PaymentRecord>),
+}
+
+impl PaymentSelector {
+    /// Returns the id that it selects.
+    pub fn get_payment_id(&self) -> &str {
+        match self {
+            Self::Id(payment_id) => payment_id,
+            Self::Content(record) => &record.payment_id,
+        }
+    }
+}
 
 /// The progress of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

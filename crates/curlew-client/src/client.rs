@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_api::{
     HolderCounts, HolderQuery, ItemOutcome, MemberList, MemberQuery, Overview, OverviewQuery,
-    POLICY_VERSION_HEADER, PaymentCheck, PaymentLookup, PaymentQuery, PaymentRecord, PaymentState,
-    PolicySummary, PolicyVersion, Problem, ProblemKind, Status, TimeRange, TransactionHolders,
-    VerdictPage, VerdictQuery, ViewerToken, ViewerTokenQuery,
+    POLICY_VERSION_HEADER, PaymentCheck, PaymentLookup, PaymentQuery, PaymentRecord,
+    PaymentSelector, PaymentState, PolicySummary, PolicyVersion, Problem, ProblemKind, Status,
+    TimeRange, TransactionHolders, VerdictPage, VerdictQuery, ViewerToken, ViewerTokenQuery,
 };
 use curlew_rules::Policy;
 use serde::Serialize;
@@ -94,6 +94,14 @@ impl Client {
         payment_ids: &[&str],
     ) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
         self.fetch_items("/v1/payments/lookup", payment_ids).await
+    }
+
+    /// Like [`Self::get_payments`]. A payment whose id has other content has [`ProblemKind::PaymentConflict`].
+    pub async fn get_selected_payments(
+        &self,
+        selectors: &[&PaymentSelector],
+    ) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
+        self.fetch_items("/v1/payments/lookup", selectors).await
     }
 
     /// Evaluates at most 4,096 `payments` in the gateway. It submits nothing, and no other party learns of it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_api::{Finality, Problem, VoidQuery, VoidResult};
+use curlew_api::{Finality, PaymentSelector, Problem, VoidQuery, VoidResult};
 
 use crate::retry::{ATTEMPT_TIMEOUT_MS, Retries};
 use crate::transport::format_target;
@@ -18,16 +18,37 @@ impl Client {
         payment_ids: &[&str],
         timeout: Duration,
     ) -> Result<Vec<Result<VoidResult, Problem>>, ClientError> {
+        let selectors =
+            Vec::from_iter(payment_ids.iter().map(|&id| PaymentSelector::Id(id.into())));
+        self.void_selected_payments(&Vec::from_iter(&selectors), timeout).await
+    }
+
+    /// Like [`Self::void_payments`]. A payment whose id has other content gets a conflict, and nothing is voided for it.
+    pub async fn void_selected_payments(
+        &self,
+        selectors: &[&PaymentSelector],
+        timeout: Duration,
+    ) -> Result<Vec<Result<VoidResult, Problem>>, ClientError> {
         let query = VoidQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS) };
         let target = format_target("/v1/payments/void", &query);
+        let is_transient = |problem: &Problem| matches!(problem.status, 429 | 503);
         let mut retries = Retries::default();
         let attempts = async {
             loop {
-                match self.fetch_items::<VoidResult>(&target, payment_ids).await {
+                match self.fetch_items::<VoidResult>(&target, selectors).await {
                     Ok(results)
                         if results.iter().flatten().any(|it| it.finality == Finality::Voidable) =>
                     {
                         retries.last_error = None;
+                    }
+                    Ok(results)
+                        if results.iter().any(|it| it.as_ref().is_err_and(is_transient)) =>
+                    {
+                        let problem =
+                            results.into_iter().filter_map(Result::err).find(is_transient);
+                        let problem = Box::new(problem.expect("an item has one"));
+                        let error = ClientError::Rejected { problem, retry_after: None };
+                        retries.wait_after_error(error).await;
                     }
                     Err(error) if error.is_transient() => {
                         retries.wait_after_error(error).await;

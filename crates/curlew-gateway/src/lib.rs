@@ -50,6 +50,7 @@ use curlew_rules::MemberId;
 use curlew_timers::TimerTable;
 
 use self::admission::Admitter;
+pub use self::admission::comparison::ContentMatch;
 pub use self::admission::{Admission, Rejection};
 pub use self::advice_log::{
     AdviceCommand, AdviceGap, AdviceMark, AdviceResult, FinalAdvice, Presentation,

@@ -7,6 +7,7 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::LoadedPolicy;
 use curlew_follower::stages::StageTimes;
 use curlew_indexer::activity::Activity;
+use curlew_indexer::skipped_log::Unresolved;
 use curlew_indexer::summary::Summary;
 use curlew_messages::Network;
 use curlew_messages::entry::Tag;
@@ -16,7 +17,10 @@ use curlew_messages::shards::ShardSet;
 use curlew_rules::{MemberTotals, SentTotals, SettlementDate};
 
 use crate::reads::view::ReadView;
-use crate::{Attempt, CertificateAssembler, Gateway, GatewayError, GatewayStatistics, TotalsError};
+use crate::{
+    Attempt, CertificateAssembler, ContentMatch, Gateway, GatewayError, GatewayStatistics,
+    TaggedPayment, TotalsError,
+};
 
 impl Gateway {
     /// Returns the policy in force, or why the gateway takes no payment from a client.
@@ -141,6 +145,20 @@ impl Gateway {
     /// [`Request::FindPayment`](crate::Request::FindPayment) gives a state that may be served.
     pub fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
         self.reader().find_payment(id_tag)
+    }
+
+    /// Compares `payment` with the one that has its id. If the result is `None`, this process cannot tell, and
+    /// [`ContentMatch::from_repetition`] gives the answer.
+    pub fn compare_content(
+        &self,
+        payment: &TaggedPayment,
+    ) -> Result<Option<ContentMatch>, GatewayError> {
+        match self.reader().compare_content(payment) {
+            Err(GatewayError::Index(error)) if Unresolved::find_subject(&error).is_some() => {
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Returns the certificate parts that the gateway holds in memory for `position`.

@@ -312,6 +312,13 @@ pub trait GatewayBackend: Send + Sync + 'static {
         payment_ids: &[String],
     ) -> impl Future<Output = ItemResults<(PaymentState, LatestReaudits)>> + Send;
 
+    /// Returns whether the id of each of `payments` is in use, and queues none. An item fails with `Conflict` if
+    /// its id has other content, or with `Unavailable` or `Overloaded`. An id may be unknown to a gateway that is behind.
+    fn compare_payments(
+        &self,
+        payments: Vec<NewPayment>,
+    ) -> impl Future<Output = ItemResults<bool>> + Send;
+
     /// Advances the void of each of this member's `payment_ids` by one step, and returns its state. Until that
     /// is voided or final, the call must be repeated. The verdicts in a state may be outdated.
     fn void_payments(

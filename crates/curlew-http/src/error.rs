@@ -63,6 +63,11 @@ impl ApiError {
             && matches!(self.0.field.as_deref(), Some("counterparty" | "currency" | "size_class"))
     }
 
+    /// See [`Problem::is_verdict_unavailable`].
+    pub fn is_verdict_unavailable(&self) -> bool {
+        self.0.is_verdict_unavailable()
+    }
+
     /// Whether the status is 429.
     pub fn is_overload(&self) -> bool {
         self.0.kind == ProblemKind::Overloaded

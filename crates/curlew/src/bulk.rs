@@ -215,7 +215,7 @@ pub struct RequestSplitter {
 
 impl RequestSplitter {
     /// Returns the index of the request of `payment`, which has at most `max_payment_count` payments.
-    pub fn assign_request(&mut self, payment: &PaymentRecord, max_payment_count: usize) -> usize {
+    pub fn assign_request(&mut self, payment: &impl Serialize, max_payment_count: usize) -> usize {
         if self.payment_count == max_payment_count || self.byte_count >= MAX_CHUNK_BYTES {
             *self = Self { request_index: self.request_index + 1, ..Self::default() };
         }

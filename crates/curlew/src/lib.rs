@@ -15,6 +15,7 @@ mod payment_file;
 mod reaudit;
 mod reaudit_marks;
 mod refusals;
+mod selection;
 mod submit;
 
 pub use commands::run_command_line;

@@ -1,5 +1,6 @@
 //! Decides what a request does with each of its payments or statements, and queues the new ones.
 
+pub(crate) mod comparison;
 pub(crate) mod payments;
 mod positions;
 mod statements;

@@ -90,7 +90,7 @@ impl Reader<'_> {
 
     /// Returns the latest attempt with the id of `payment`. If that has other content and has freed the id,
     /// it returns the latest attempt with the content of `payment` instead.
-    fn find_binding_attempt(
+    pub(super) fn find_binding_attempt(
         &self,
         loaded: &LoadedPolicy,
         payment: &TaggedPayment,

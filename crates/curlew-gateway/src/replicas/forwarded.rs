@@ -66,8 +66,14 @@ impl ForwardedPayments {
             Some(position) => drop(self.accepted.insert(id_tag, position)),
             None => {
                 self.has_unassigned_payment |= owner.is_none();
-                let earlier_as_of = self.pending.get(&id_tag).map_or(0, |it| it.payment.as_of);
-                payment.as_of = payment.as_of.max(earlier_as_of);
+                if let Some(PendingPayment { payment: earlier, .. }) = self.pending.get(&id_tag) {
+                    let as_of = payment.as_of.max(earlier.as_of);
+                    // The next owner could not resume a mere repetition.
+                    if payment.is_repetition_only {
+                        payment.clone_from(earlier);
+                    }
+                    payment.as_of = as_of;
+                }
                 self.pending
                     .insert(id_tag, PendingPayment { payment: Box::new(payment), owner, session });
             }

@@ -10,18 +10,18 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
     ItemOutcome, LatestReaudits, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentLookup,
-    PaymentQuery, PaymentResult, PaymentState, PaymentUpdate, Problem, ProblemKind, RefusalReason,
-    SanctionsMatch, SubmitQuery, Wait,
+    PaymentQuery, PaymentResult, PaymentSelector, PaymentState, PaymentUpdate, Problem,
+    ProblemKind, RefusalReason, SanctionsMatch, SubmitQuery, Wait,
 };
 
 use super::admission::{Admission, admit_payments};
 use super::progress::Progress;
+use super::selectors::{compare_records, read_selectors};
 use super::{GatewayState, QueryResult};
 use crate::body::is_media_type;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{Messages, PaymentLookups, PaymentResults, Payments};
-use crate::parsing::parse_independent_records;
 use crate::recency::View;
 use crate::{BackendError, GatewayBackend, RecencyQuery};
 
@@ -138,21 +138,42 @@ pub(crate) async fn get_payment<B: GatewayBackend>(
 
 /// Get the states of many payments
 #[utoipa::path(post, path = "/v1/payments/lookup", tag = "payments",
-    request_body(content = Vec<String>, description = "Up to 4,096 payment ids"),
-    responses((status = 200, description = "One outcome for each id", body = PaymentLookups)),
+    request_body(content = Vec<PaymentSelector>, description = "Up to 4,096 payment ids or payments"),
+    responses((status = 200, description = "One outcome for each item", body = PaymentLookups)),
 )]
 pub(crate) async fn look_up_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     request: Request,
 ) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
-    let body = gateway.body_reader.read_json(request).await?;
-    let items = parse_independent_records::<String>(&body.text, "payment_id")?.records;
-    let (view, results) =
-        find_payments(&gateway, items.iter().flatten().cloned().collect()).await?;
-    let mut results = results.into_iter();
-    let get_result =
-        |item: Result<_, _>| item.and_then(|_| results.next().expect("each id has one"));
-    Ok((view, Json(describe_outcomes(items.into_iter().map(get_result)))))
+    let items = read_selectors(&gateway, request).await?;
+    let payment_ids = items.iter().flatten().map(|it| it.get_payment_id().to_owned()).collect();
+    let (view, lookups) = find_payments(&gateway, payment_ids).await?;
+    let (mut lookups, mut records, mut indices) = (lookups.into_iter(), Vec::new(), Vec::new());
+    let mut results = Vec::from_iter(items.into_iter().enumerate().map(|(index, item)| {
+        let (selector, lookup) = (item?, lookups.next().expect("each id has one"));
+        if let PaymentSelector::Content(record) = selector
+            && lookup.as_ref().err().is_none_or(ApiError::is_verdict_unavailable)
+        {
+            records.push(*record);
+            indices.push(index);
+        }
+        lookup
+    }));
+    for (index, comparison) in indices.into_iter().zip(compare_records(&gateway, records).await?) {
+        match comparison {
+            Ok(true) => {}
+            Ok(false) => results[index] = Err(create_absence_error(&view)),
+            Err(error) => results[index] = Err(error),
+        }
+    }
+    Ok((view, Json(describe_outcomes(results))))
+}
+
+fn create_absence_error(view: &View) -> ApiError {
+    match view.require_complete() {
+        Ok(()) => ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id"),
+        Err(error) => error.into(),
+    }
 }
 
 async fn find_payments<B: GatewayBackend>(
@@ -181,10 +202,7 @@ async fn find_payments<B: GatewayBackend>(
                 reaudits,
             })
         }
-        Err(BackendError::NotFound) => {
-            view.require_complete()?;
-            Err(ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id"))
-        }
+        Err(BackendError::NotFound) => Err(create_absence_error(&view)),
         Err(error) => Err(error.into()),
     };
     let results = payment_ids.into_iter().zip(results).map(describe).collect();

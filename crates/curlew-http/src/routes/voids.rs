@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, Request, State};
-use curlew_api::{Finality, ItemOutcome, PaymentState, VoidQuery, VoidResult};
+use curlew_api::{Finality, ItemOutcome, PaymentSelector, PaymentState, VoidQuery, VoidResult};
 use curlew_rules::check_payment_id;
 use tokio::time::{Instant, timeout_at};
 
 use super::payments::parse_wait_timeout;
+use super::selectors::{compare_records, read_selectors};
 use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::{ApiError, describe_outcomes};
 use crate::openapi::VoidResults;
-use crate::parsing::parse_independent_records;
 
 /// The longest time between two steps. Another process can own an id, and get a block later than this one.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,24 +24,39 @@ const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// still voidable. The response waits until each id is `voided` or `final`. Repeat the request until it is: a
 /// repetition has the same result, and a request without a result may not have taken effect.
 #[utoipa::path(post, path = "/v1/payments/void", tag = "payments", params(VoidQuery),
-    request_body(content = Vec<String>, description = "Up to 4,096 payment ids"),
-    responses((status = 200, description = "One outcome for each id", body = VoidResults)),
+    request_body(content = Vec<PaymentSelector>, description = "Up to 4,096 payment ids or payments"),
+    responses((status = 200, description = "One outcome for each item", body = VoidResults)),
 )]
 pub(crate) async fn void_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<VoidQuery>,
     request: Request,
 ) -> Result<Json<Vec<ItemOutcome<VoidResult>>>, ApiError> {
-    let body = gateway.body_reader.read_json(request).await?;
+    let items = read_selectors(&gateway, request).await?;
     let Query(query) = query?;
     let deadline = Instant::now() + parse_wait_timeout(query.timeout_ms)?;
-    let items = parse_independent_records::<String>(&body.text, "payment_id")?.records;
-    drop(body);
-    let mut results = Vec::from_iter(items.into_iter().map(|item| {
-        let payment_id = item?;
+    let (mut records, mut indices) = (Vec::new(), Vec::new());
+    let mut results = Vec::from_iter(items.into_iter().enumerate().map(|(index, item)| {
+        let selector = item?;
+        let payment_id = selector.get_payment_id().to_owned();
         check_payment_id(&payment_id)?;
+        if let PaymentSelector::Content(record) = selector {
+            records.push(*record);
+            indices.push(index);
+        }
         Ok(VoidResult::new(payment_id, PaymentState::Pending))
     }));
+    if !records.is_empty() {
+        // A gateway that is catching up may not know the other payment yet.
+        gateway.backend.get_policy()?;
+        let names = Vec::from_iter(records.iter().map(|it| &*it.counterparty));
+        gateway.wait_for_members(&names).await?;
+    }
+    for (index, comparison) in indices.into_iter().zip(compare_records(&gateway, records).await?) {
+        if let Err(error) = comparison {
+            results[index] = Err(error);
+        }
+    }
     let mut changes = gateway.backend.watch_changes();
     loop {
         changes.mark_unchanged();

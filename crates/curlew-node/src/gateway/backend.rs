@@ -331,6 +331,10 @@ impl GatewayBackend for Backend {
         Ok(states.into_iter().map(|state| state.map(&mut join_reaudits)).collect())
     }
 
+    async fn compare_payments(&self, payments: Vec<NewPayment>) -> ItemResults<bool> {
+        super::comparison::compare_payments(self, payments).await
+    }
+
     async fn void_payments(
         &self,
         payment_ids: &[String],

@@ -9,6 +9,7 @@ mod backend;
 mod backfill;
 mod background_cache;
 mod certificates;
+mod comparison;
 #[path = "../compat/gateway/mod.rs"]
 mod compat;
 mod driver;

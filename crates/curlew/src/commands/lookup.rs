@@ -4,8 +4,10 @@ use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, Problem, ProblemKind};
-use curlew_client::{Client, ClientError};
+use curlew_client::Client;
+use curlew_client::api::{
+    ListingFilter, PaymentLookup, PaymentSelector, PaymentState, ProblemKind,
+};
 use curlew_formats::read_payment_ids;
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_rules::MemberId;
@@ -18,6 +20,7 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
 use crate::reaudit_marks::{format_scope, report_marks};
+use crate::selection::{ItemResults, SelectedRow, send_selectors};
 
 const COLUMNS: [&str; 14] = [
     "member",
@@ -56,9 +59,7 @@ pub struct LookupArguments {
     target: TargetArguments,
 }
 
-/// The name of a member, and one of its payment ids.
-type PaymentKey = (String, String);
-type KeyChunks<'a> = LocalBoxStream<'a, anyhow::Result<Vec<PaymentKey>>>;
+type KeyChunks<'a> = LocalBoxStream<'a, anyhow::Result<Vec<SelectedRow>>>;
 
 pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::Result<()> {
     let LookupArguments { file, ids, member, failed, target } = arguments;
@@ -74,8 +75,14 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         true => read_id_lines(&file, name.context("--ids needs --member")?)?,
         false => read_payment_keys(&file, &gateways, member)?,
     };
+    let look_up_rows = async |client: &Client, rows: Vec<&SelectedRow>| match ids {
+        true => look_up_ids(client, rows).await,
+        false => {
+            send_selectors(client, &rows, async |it| client.get_selected_payments(it).await).await
+        }
+    };
     let requests =
-        chunks.map_ok(|keys| send_by_member(&gateways, keys, |key| &key.0, look_up_keys));
+        chunks.map_ok(|keys| send_by_member(&gateways, keys, |row| &row.member, look_up_rows));
     let mut results = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
     let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
     let (mut rows, filter) = (
@@ -84,14 +91,15 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
     );
     let (mut is_incomplete, mut first_failure, mut failure_count) = (false, None, 0u64);
     while let Some(chunk) = results.try_next().await? {
-        for ((member, payment_id), result) in chunk {
+        for (SelectedRow { member, selector, .. }, result) in chunk {
+            let payment_id = selector.get_payment_id();
             let (state, sanctions_match, reaudits) = match result {
                 Ok(PaymentLookup { result, reaudits }) => {
                     (Some(result.state), result.sanctions_match, reaudits)
                 }
                 Err(problem) if problem.kind == ProblemKind::NotFound => Default::default(),
                 Err(problem) => {
-                    first_failure.get_or_insert((payment_id, problem.detail));
+                    first_failure.get_or_insert((payment_id.to_owned(), problem.detail));
                     failure_count += 1;
                     continue;
                 }
@@ -134,12 +142,9 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
     Ok(())
 }
 
-/// Looks up the trimmed ids of `keys`. An earlier release may have accepted one with its padding.
-async fn look_up_keys(
-    client: &Client,
-    keys: Vec<&PaymentKey>,
-) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
-    let ids = keys.iter().map(|key| key.1.as_str());
+/// Looks up the trimmed ids of `rows`. An earlier release may have accepted one with its padding.
+async fn look_up_ids(client: &Client, rows: Vec<&SelectedRow>) -> ItemResults<PaymentLookup> {
+    let ids = rows.iter().map(|row| row.selector.get_payment_id());
     let mut results = client.get_payments(&Vec::from_iter(ids.clone().map(str::trim))).await?;
     let (padded_ids, misses): (Vec<_>, Vec<_>) = (ids.zip(&mut results))
         .filter(|(id, result)| {
@@ -172,7 +177,7 @@ fn read_payment_keys<'a>(
                 bail!(file.locate_error(line, hint));
             };
             if member.is_none_or(|member| member == sender) {
-                keys.push((record.member, record.payment_id));
+                keys.push(SelectedRow::from_payment((line, record)));
             }
         }
         Ok(keys)
@@ -184,6 +189,9 @@ fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks
     let context = format!("cannot read {}", file.path().display());
     let ids =
         read_payment_ids(file.open_source()?).map_err(|error| error.with_path(file.path()))?;
-    let keys = ids.map(move |id| Ok((member.clone(), id.with_context(|| context.clone())?)));
+    let keys = ids.map(move |id| {
+        let selector = PaymentSelector::Id(id.with_context(|| context.clone())?);
+        Ok(SelectedRow { line: 0, member: member.clone(), selector })
+    });
     Ok(stream::iter(keys).chunks(CHUNK_ID_COUNT).map(anyhow::Result::from_iter).boxed_local())
 }

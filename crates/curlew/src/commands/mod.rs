@@ -177,9 +177,10 @@ pub fn run_command_line() -> ExitCode {
         CommandLine::command().error(clap::error::ErrorKind::ArgumentConflict, message).exit();
     }
     raise_open_file_limit();
-    // The exit status of a verification covers the documents after the last row that was read.
-    let is_verification =
-        matches!(command, Command::Verify(_) | Command::Advice(advice::AdviceCommand::Verify(_)));
+    let is_listing = matches!(
+        command,
+        Command::Verdicts(_) | Command::Generate(_) | Command::Lookup(_) | Command::Validate(_)
+    );
     let result = match command {
         Command::Auditor(AuditorCommand::Node(command)) => node::run_node(Role::Auditor, command),
         Command::Ledger(command) => node::run_node(Role::Ledger, command),
@@ -191,9 +192,9 @@ pub fn run_command_line() -> ExitCode {
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
-        // The reader of stdout, such as `head`, has what it needs.
-        Err(error) if !is_verification && error.downcast_ref().is_some_and(is_broken_pipe) => {
-            ExitCode::SUCCESS
+        // The reader of stdout, such as `head`, has what it needs, but the rest is neither printed nor checked.
+        Err(error) if is_listing && error.downcast_ref().is_some_and(is_broken_pipe) => {
+            ExitCode::FAILURE
         }
         Err(error) => {
             print_notice!("error: {error:#}");

@@ -6,16 +6,22 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use curlew_client::Client;
-use curlew_client::api::{Finality, MAX_PAYMENT_COUNT};
+use curlew_client::api::{Finality, PaymentSelector, ProblemKind, VoidResult};
 use curlew_formats::{PaymentKey, read_payment_keys};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{self, LocalBoxStream};
+use futures::{StreamExt, TryStreamExt};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
-use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
+use crate::bulk::send_by_member;
 use crate::gateways::Gateways;
 use crate::output::{Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
+use crate::selection::{SelectedRow, send_selectors};
+use crate::submit::retry_request;
 
+const CHUNK_ROW_COUNT: usize = 1024;
+/// A void waits for a block, so many must be in progress for a large file to fit the void window.
+const CHUNK_CONCURRENCY: usize = 16;
 const COLUMNS: [&str; 4] = ["member", "payment_id", "status", "finality"];
 
 #[derive(Args)]
@@ -29,80 +35,99 @@ pub struct VoidArguments {
     target: TargetArguments,
 }
 
+type RowChunks = LocalBoxStream<'static, anyhow::Result<Vec<SelectedRow>>>;
+
 pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Result<()> {
     let (file, gateways) = (arguments.file.open_file()?, arguments.target.load_own_gateways()?);
-    let keys = read_keys(&file, &gateways).await?;
-    // A single configuration takes every row, and a void of another member's id would end that id for this one.
-    let check_member = |key: &PaymentKey| {
-        let member = gateways.members().get_id(&key.member);
-        let client = member.context("the configuration has no credentials for it");
-        let error = client.and_then(|member| gateways.get_client(member)).err()?;
-        Some(file.locate_error(key.line, format!("member: {error}")))
+    let chunks = read_rows(&file, &gateways, arguments.timeout).await?;
+    let void_rows = async |client: &Client, rows: Vec<&SelectedRow>| {
+        let send = async |it: &[&_]| client.void_selected_payments(it, arguments.timeout).await;
+        send_selectors(client, &rows, send).await
     };
-    fail_on_errors(keys.iter().filter_map(check_member).collect())?;
-    let void_keys = async |client: &Client, keys: Vec<&PaymentKey>| {
-        let ids = Vec::from_iter(keys.iter().map(|key| key.payment_id.as_str()));
-        client.void_payments(&ids, arguments.timeout).await
-    };
-    let requests = stream::iter(keys)
-        .chunks(MAX_PAYMENT_COUNT)
-        .map(|keys| send_by_member(&gateways, keys, |key| &key.member, void_keys));
-    let mut results = pin!(requests.buffered(CHUNK_CONCURRENCY));
-    let (mut rows, mut errors) = (RowWriter::open_stdout(format, &COLUMNS)?, Vec::new());
-    let mut final_count = 0u64;
-    while let Some(chunk) =
-        results.try_next().await.context("some voids have no result; repeat the command")?
-    {
-        for (key, result) in chunk {
-            match result {
-                Ok(result) => {
-                    final_count += u64::from(result.finality == Finality::Final);
-                    let (member, payment_id) = (key.member.as_str(), key.payment_id.as_str());
-                    rows.write_row(&[
-                        member.into(),
-                        payment_id.into(),
-                        result.status.into(),
-                        result.finality.into(),
-                    ])?;
+    let requests =
+        chunks.map_ok(|rows| send_by_member(&gateways, rows, |row| &row.member, void_rows));
+    let mut chunks = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
+    // Nothing is printed before the last void, which a slow or closed stdout would delay or prevent.
+    let (mut results, mut errors) = (Vec::new(), Vec::new());
+    let collect_results = async {
+        while let Some(chunk) = chunks.try_next().await? {
+            for (row, result) in chunk {
+                match result {
+                    Ok(result) => results.push((row.member, result)),
+                    Err(problem) if problem.kind == ProblemKind::PaymentConflict => {
+                        let cause = format_args!(
+                            "{}, which is not voided; `curlew submit` printed the id of each payment, \
+                             and a table of member,payment_id voids by id",
+                            problem.detail
+                        );
+                        errors.push(file.locate_error(row.line, cause));
+                    }
+                    Err(problem) => errors.push(file.locate_error(row.line, problem.detail)),
                 }
-                Err(problem) => errors.push(file.locate_error(key.line, problem.detail)),
             }
         }
-    }
-    rows.finish()?;
-    if final_count > 0 {
+        anyhow::Ok(())
+    };
+    let completion = collect_results.await;
+    let output = print_results(&results, format);
+    completion.context("some voids have no result; repeat the command")?;
+    fail_on_errors(errors)?;
+    Ok(output?)
+}
+
+fn print_results(results: &[(String, VoidResult)], format: Format) -> std::io::Result<()> {
+    if let count @ 1.. = results.iter().filter(|it| it.1.finality == Finality::Final).count() {
         print_notice!(
             "warning: payments that stay final, because they were not voidable or their void window has \
-             ended: {final_count}"
+             ended: {count}"
         );
     }
-    fail_on_errors(errors)
+    let mut rows = RowWriter::open_stdout(format, &COLUMNS)?;
+    for (member, VoidResult { payment_id, status, finality, .. }) in results {
+        let (member, payment_id) = (member.as_str().into(), payment_id.as_str().into());
+        rows.write_row(&[member, payment_id, (*status).into(), (*finality).into()])?;
+    }
+    rows.finish()
 }
 
-/// Returns the ids that `submit` gives the payments of `file`, or those of a table that has no payments.
-async fn read_keys(file: &PaymentFile, gateways: &Gateways) -> anyhow::Result<Vec<PaymentKey>> {
-    if file.read_chunks().is_err() {
+/// Checks all of `file`. Returns its payments as `submit` sends them, or the ids of a table that has no payments.
+async fn read_rows(
+    file: &PaymentFile,
+    gateways: &Gateways,
+    timeout: Duration,
+) -> anyhow::Result<RowChunks> {
+    // A single configuration takes every row, and a void of another member's id would end that id for this one.
+    let check_member = |line: u64, name: &str| {
+        let member = gateways.members().get_id(name);
+        let client = member.context("the configuration has no credentials for it");
+        let error = client.and_then(|member| gateways.get_client(member)).err()?;
+        Some(file.locate_error(line, format!("member: {error}")))
+    };
+    let Ok(mut chunks) = file.read_chunks_with_origins() else {
         let keys = read_payment_keys(file.open_source()?);
-        return Ok(keys.map_err(|error| error.with_path(file.path()))?);
-    }
-    let (keys, has_former_records) = collect_keys(file).await?;
-    // The search needs a running gateway, whereas a void waits for one.
-    if !has_former_records {
-        return Ok(keys);
-    }
-    file.resolve_former_ids(gateways).await?;
-    Ok(collect_keys(file).await?.0)
-}
-
-/// Also returns whether an earlier release may have accepted one of the payments in another form.
-async fn collect_keys(file: &PaymentFile) -> anyhow::Result<(Vec<PaymentKey>, bool)> {
-    let (mut chunks, mut keys) = (file.read_chunks_with_origins()?, Vec::new());
-    let mut has_former_records = false;
+        let keys = keys.map_err(|error| error.with_path(file.path()))?;
+        fail_on_errors(keys.iter().filter_map(|it| check_member(it.line, &it.member)).collect())?;
+        let rows = keys.into_iter().map(|PaymentKey { line, member, payment_id }| SelectedRow {
+            line,
+            member,
+            selector: PaymentSelector::Id(payment_id),
+        });
+        return Ok(stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(Ok).boxed_local());
+    };
+    let (mut errors, mut has_former_records) = (Vec::new(), false);
     while let Some(payments) = chunks.recv().await {
         for ((line, record), origin) in payments? {
             has_former_records |= !origin.former_records.is_empty();
-            keys.push(PaymentKey { line, member: record.member, payment_id: record.payment_id });
+            errors.extend(check_member(line, &record.member));
         }
     }
-    Ok((keys, has_former_records))
+    fail_on_errors(errors)?;
+    if has_former_records {
+        retry_request(timeout, async || file.resolve_former_ids(gateways).await).await?;
+    }
+    let mut receiver = file.read_chunks()?;
+    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Ok(chunks
+        .map_ok(|rows| rows.into_iter().map(SelectedRow::from_payment).collect())
+        .boxed_local())
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_client::api::Wait;
 use curlew_faults::proxy::ProxyGroup;
 use curlew_node::config::GatewayConfig;
 use curlew_operator::deployment::files::{read_toml, write_json, write_toml};
@@ -9,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::harness::disks::prune_blocks;
-use crate::harness::{TestCluster, select_columns, wait_until};
+use crate::harness::{Execution, TIMEOUT, TestCluster, format_pacs008, select_columns, wait_until};
 
 pub const DATE: &str = "2027-01-08";
 
@@ -279,4 +280,61 @@ fn exposure_has_the_final_payments_and_survives_a_restart() {
     cluster.run_command(&format!("exposure {DATE}")).expect_error(&["--member"]);
     close_day(&cluster, [0; 3]);
     cluster.run_command(&arguments).expect_error(&["is closed"]);
+}
+
+/// Returns a message whose transactions have one `EndToEndId` and no UETR, so that their ids follow from their order.
+fn format_bulk_message(amounts: &[u8]) -> String {
+    let format_parts = |&amount: &u8| {
+        let message = format_pacs008("M-1", 1, amount, DATE).replace("174c", "NONE");
+        let (start, end) = (message.find("<CdtTrfTxInf>").unwrap(), message.rfind("</").unwrap());
+        [&message[..start], &message[start..end], &message[end..]].map(str::to_owned)
+    };
+    let [header, _, trailer] = format_parts(&1);
+    let transactions = String::from_iter(amounts.iter().map(|it| format_parts(it)[1].clone()));
+    header.replace("<NbOfTxs>1", &format!("<NbOfTxs>{}", amounts.len())) + &transactions + &trailer
+}
+
+#[test]
+fn void_and_lookup_of_a_file_concern_only_payments_with_its_content() {
+    for gateway_count in [1, 2] {
+        let options = format!("--voidable --void-window 30s --gateways-per-member {gateway_count}");
+        let cluster = start_cluster(&options);
+        cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
+        cluster.write_file("third.xml", format_bulk_message(&[3]));
+        cluster.write_file("mixed.xml", format_bulk_message(&[3, 2]));
+        cluster.run_command("submit bulk.xml --wait").expect_success();
+        for command in ["void third.xml", "lookup third.xml"] {
+            assert_eq!(cluster.run_command(command).expect_error(&["other content"]), "[]\n");
+        }
+        cluster.run_command("void mixed.xml").expect_error(&["other content"]);
+        let rows = cluster.run_command("lookup bulk.xml").expect_rows();
+        let are_voided = Vec::from_iter(rows.iter().map(|row| row["finality"] == "voided"));
+        assert_eq!(are_voided, [false, true, false]);
+
+        // No process has ordered the payment, so only its owner knows the content.
+        cluster.run_command("cluster stop f01-a1 f02-a1").expect_success();
+        write_payments(&cluster, "p.csv", &["a,m01,m02,C1,5"]);
+        write_payments(&cluster, "q.csv", &["a,m01,m02,C1,6"]);
+        let client = cluster.create_client("m01");
+        let submit = client.submit_payments(cluster.read_payments("p.csv"), Wait::None, TIMEOUT);
+        Runtime::new().unwrap().block_on(submit).unwrap();
+        for command in ["void q.csv", "lookup q.csv"] {
+            cluster.run_command(command).expect_error(&["other content"]);
+        }
+        assert_eq!(run_and_select(&cluster, "void p.csv", &["finality"]), json!([["voided"]]));
+    }
+}
+
+#[test]
+fn closed_stdout_prevents_no_void_and_is_no_success() {
+    let cluster = start_cluster("");
+    let rows = String::from_iter((0..20_000).map(|index| format!("m01,p{index}\n")));
+    cluster.write_file("v.csv", format!("member,payment_id\n{rows}"));
+    write_payments(&cluster, "p.csv", &["p19999,m01,m02,C1,5"]);
+    for arguments in ["void v.csv", "lookup p.csv", "check p.csv", "submit p.csv", "policy show"] {
+        let (_, closed_pipe) = std::io::pipe().unwrap();
+        Execution::from_command(cluster.build_cluster_command(arguments).stdout(closed_pipe))
+            .expect_error(&[]);
+    }
+    assert_eq!(run_and_select(&cluster, "lookup p.csv", &["finality"]), json!([["voided"]]));
 }

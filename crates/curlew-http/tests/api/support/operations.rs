@@ -156,6 +156,15 @@ impl GatewayBackend for TestBackend {
         ))
     }
 
+    async fn compare_payments(&self, payments: Vec<NewPayment>) -> ItemResults<bool> {
+        let state = self.lock_state();
+        let compare = |new: &NewPayment| match state.indices_by_id.get(&new.payment_id) {
+            Some(&it) if state.entries[it].payment != new.payment => Err(BackendError::Conflict),
+            index => Ok(index.is_some()),
+        };
+        Ok(payments.iter().map(compare).collect())
+    }
+
     /// A pending payment stays so until the test decides it.
     async fn void_payments(
         &self,

@@ -1,0 +1,55 @@
+//! The items of a lookup or a void, which name a payment by its id or by its content.
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use curlew_api::{PaymentRecord, PaymentSelector};
+use serde_json::value::RawValue;
+
+use super::admission::convert_own_payment;
+use crate::error::ApiError;
+use crate::gateway::Gateway;
+use crate::parsing::{parse_document, parse_independent_records};
+use crate::{BackendError, GatewayBackend};
+
+/// Reads the items of `request`. A malformed one is an error only of its own.
+pub(super) async fn read_selectors<B>(
+    gateway: &Gateway<B>,
+    request: Request,
+) -> Result<Vec<Result<PaymentSelector, ApiError>>, ApiError> {
+    let body = gateway.body_reader.read_json(request).await?;
+    let parse_item = |item: Box<RawValue>| match item.get().starts_with('{') {
+        true => parse_document(item.get()).map(PaymentSelector::Content),
+        false => parse_document(item.get()).map(PaymentSelector::Id),
+    };
+    let parse_body = move || {
+        let body = body;
+        let items = parse_independent_records(&body.text, "payment_id")?.records;
+        Ok(items.into_iter().map(|item| item.and_then(parse_item)).collect())
+    };
+    tokio::task::spawn_blocking(parse_body).await.map_err(BackendError::from)?
+}
+
+/// Returns the result of [`GatewayBackend::compare_payments`] for each of `records`, or why it is invalid.
+pub(super) async fn compare_records<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    records: Vec<PaymentRecord>,
+) -> Result<Vec<Result<bool, ApiError>>, ApiError> {
+    if records.is_empty() {
+        return Ok(Vec::new());
+    }
+    let state = gateway.clone();
+    let convert_records = move || {
+        let mut payments = Vec::with_capacity(records.len());
+        let convert = |it| convert_own_payment(&state.config, it).map(|new| payments.push(new));
+        (Vec::from_iter(records.iter().map(convert)), payments)
+    };
+    let (conversions, payments) =
+        tokio::task::spawn_blocking(convert_records).await.map_err(BackendError::from)?;
+    let mut results =
+        gateway.await_backend(gateway.backend.compare_payments(payments)).await?.into_iter();
+    let join_result = |conversion: Result<(), ApiError>| {
+        conversion.and_then(|()| Ok(results.next().expect("each payment has a result")?))
+    };
+    Ok(conversions.into_iter().map(join_result).collect())
+}

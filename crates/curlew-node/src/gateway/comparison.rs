@@ -1,0 +1,47 @@
+//! Compares payments with those that have their ids, and queues none.
+
+use curlew_gateway::{ContentMatch, TaggedPayment};
+use curlew_http::{BackendError, ItemResults, NewPayment};
+
+use super::backend::{Backend, run_blocking};
+use super::compat::former_payments::find_address_conflicts;
+
+/// See [`curlew_http::GatewayBackend::compare_payments`].
+pub(super) async fn compare_payments(
+    backend: &Backend,
+    payments: Vec<NewPayment>,
+) -> ItemResults<bool> {
+    let (tagger, copies) = (backend.clone(), payments.clone());
+    let tag_payment =
+        move |new| TaggedPayment { is_repetition_only: true, ..tagger.tag_payment(new) };
+    let tagged = run_blocking(|| Ok(Vec::from_iter(copies.into_iter().map(tag_payment)))).await?;
+    backend.resolve_subjects(tagged.iter().map(TaggedPayment::get_subject)).await?;
+    let id_tags = Vec::from_iter(tagged.iter().map(|it| it.id_tag));
+    backend.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
+    let local_results: Vec<_> = backend
+        .call_driver(|driver| {
+            let compare = |it| Ok((driver.gateway.compare_content(&it)?, it));
+            tagged.into_iter().map(compare).collect()
+        })
+        .await?;
+    let undecided =
+        Vec::from_iter(local_results.iter().filter(|it| it.0.is_none()).map(|it| it.1.clone()));
+    let mut states = match undecided.is_empty() {
+        true => Ok(Vec::new().into_iter()),
+        false => backend.execute_payments(undecided).await.map(|it| it.states.into_iter()),
+    };
+    let conflicts = find_address_conflicts(backend, &payments).await?;
+    let results = local_results.into_iter().enumerate().map(|(index, (local_match, _))| {
+        let content_match = match local_match {
+            Some(content_match) => content_match,
+            None => ContentMatch::from_repetition(
+                states.as_mut().map_err(|it| it.clone())?.next().expect("each payment has a state"),
+            ),
+        };
+        if content_match == ContentMatch::Different || conflicts.contains(&index) {
+            return Err(BackendError::Conflict);
+        }
+        Ok(content_match == ContentMatch::Equal)
+    });
+    Ok(results.collect())
+}
