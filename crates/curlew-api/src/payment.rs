@@ -133,6 +133,12 @@ impl PaymentState {
         }
     }
 
+    /// Whether a later block can void the payment or make it final. Such a state is no final fact, even with
+    /// verdicts, so a gateway serves it without a mark only after a proof of recency.
+    pub fn is_voidable(self) -> bool {
+        self.get_finality() == Some(Finality::Voidable)
+    }
+
     /// Returns the outcome of a payment that has its verdicts.
     pub fn get_outcome(self) -> Option<Outcome> {
         match self {

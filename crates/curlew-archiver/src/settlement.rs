@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use curlew_crypto::Digest;
 use curlew_crypto::merkle::MerkleTree;
-use curlew_indexer::index::BatchRecord;
+use curlew_indexer::index::{BatchOrigin, BatchRecord};
 use curlew_messages::Network;
 use curlew_messages::codec::Stored;
 use curlew_messages::segment::SettledBatch;
@@ -86,7 +86,12 @@ impl Settlement {
         let mut by_member = BTreeMap::new();
         for (record, ordered) in self.batches.iter().zip(self.orderings.values()) {
             let OrderedBatch { batch, records } = &**ordered;
-            let BatchRecord { first_position, policy_version, session, is_orphaned, .. } = *record;
+            let BatchRecord { first_position, policy_version, origin, .. } = *record;
+            let BatchOrigin { session, is_orphaned } = origin.ok_or_else(|| {
+                create_data_error(format!(
+                    "batch {first_position} has changed after its settlement"
+                ))
+            })?;
             let transactions = (TaggedTransaction::list_batch(batch, records))
                 .filter(|_| first_position >= self.first_position);
             by_member.entry(batch.member).or_insert_with(Vec::new).push(MemberBatch {

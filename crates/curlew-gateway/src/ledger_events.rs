@@ -71,6 +71,11 @@ impl Gateway {
                     )?;
                 }
                 Event::Settled { batch } => drop(self.submissions.own_batches.remove(batch)),
+                Event::VoidWindowEnded { batch, .. } => {
+                    if let Some(own_batch) = self.submissions.own_batches.get_mut(batch) {
+                        own_batch.window_end = Some(reference());
+                    }
+                }
                 _ => {}
             }
             self.ledger.activity.record_event(event);

@@ -78,7 +78,7 @@ pub use self::submission::jobs::{CommitJob, DealJob, Job, JobOutput};
 pub use self::submission::payments::GatewayStatistics;
 pub use self::submission::pipeline::MAX_PENDING_COUNT;
 pub use self::tags::{TaggedPayment, derive_id_tag};
-use self::verdict_durability::{DurabilityContext, VerdictDurability};
+use self::verdict_durability::{ACCEPTANCE_REQUEST_ID, DurabilityContext, VerdictDurability};
 
 /// The interval of periodic work while the ledger is [idle](Gateway::is_ledger_idle). It is a multiple of the other.
 pub const IDLE_TICK_INTERVAL_MS: u64 = 500;
@@ -143,7 +143,7 @@ impl Gateway {
         Ok(Self {
             keys,
             submissions: Submissions::new(&ledger),
-            durability: VerdictDurability::load(index)?,
+            durability: VerdictDurability::load(&ledger)?,
             replicas: Replicas::new(replicas, node_index),
             totals: TotalsFetcher::open(member, index)?,
             sent_totals: SentTotalsFetcher::open(&ledger)?,
@@ -236,6 +236,14 @@ impl Gateway {
             (NodeId::Ledger(firm), Message::StoredVotes(batches)) => {
                 self.durability_context().handle_stored_votes(now_ms, firm, batches)
             }
+            (
+                NodeId::Ledger(_),
+                Message::Evidence { request_id: ACCEPTANCE_REQUEST_ID, evidence },
+            ) => {
+                if let Some(event) = evidence.acceptance {
+                    self.durability_context().handle_acceptance(now_ms, event)?;
+                }
+            }
             (NodeId::Ledger(firm), Message::Pruned(event)) => {
                 self.ledger.catch_up.add_offer(firm, event)
             }
@@ -248,6 +256,7 @@ impl Gateway {
                     &mut self.outbox,
                 )?;
                 if has_imported {
+                    self.durability.handle_import(&self.ledger)?;
                     self.sent_totals.clear(&mut self.ledger);
                     self.totals =
                         TotalsFetcher::open(self.ledger.member, self.ledger.index_writer.index())?;
@@ -297,6 +306,7 @@ impl Gateway {
         self.apply_blocks(now_ms)?;
         let now = self.ledger.follower.get_now(now_ms);
         self.durability_context().advance_verdict_queries(now_ms)?;
+        self.durability_context().request_acceptances(now_ms)?;
         if self.timers.take_expired(Timer::Tick, now_ms) {
             self.handle_tick(now)?;
         }
@@ -487,6 +497,9 @@ impl Gateway {
     }
 
     fn send_claim(&mut self, now_ms: u64) {
+        if self.durability.is_fetching_acceptances(now_ms) {
+            return;
+        }
         let plan_takeover = |ledger: &_| self.replicas.plan_takeover(now_ms, ledger);
         self.ledger.send_claim(now_ms, &*self.keys.current, plan_takeover, &mut self.outbox);
     }

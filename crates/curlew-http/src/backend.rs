@@ -251,6 +251,11 @@ pub trait GatewayBackend: Send + Sync + 'static {
         false
     }
 
+    /// Whether this is the member's only gateway process, and has every void that an earlier one has confirmed.
+    fn is_sole_process(&self) -> bool {
+        !self.has_replicas()
+    }
+
     /// During an overload, returns by how much the delay of the gateway's queue exceeds its target. Unless
     /// that is zero, a submission of payments gets 429 before its body is read.
     fn get_excess_delay(&self) -> Option<std::time::Duration>;
@@ -340,13 +345,14 @@ pub trait GatewayBackend: Send + Sync + 'static {
         &self,
     ) -> impl Future<Output = Result<Vec<PolicyVersion>, BackendError>> + Send;
 
-    /// Returns the verdict certificate of the transaction at `position`.
+    /// Returns the verdict certificate of the transaction at `position`, and whether it says `voidable` although
+    /// the gateway may lack the latest block.
     ///
     /// Fails with `NotFound`, `VerdictPending`, `WrittenOff` or `Unavailable`.
     fn get_certificate(
         &self,
         position: u64,
-    ) -> impl Future<Output = Result<serde_json::Value, BackendError>> + Send;
+    ) -> impl Future<Output = Result<(serde_json::Value, bool), BackendError>> + Send;
 
     /// Returns the report of `date`, for all members or for `member`.
     fn get_day_report(

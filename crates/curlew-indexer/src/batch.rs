@@ -6,10 +6,40 @@ use curlew_messages::block::BatchTerms;
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::WallTime;
-use curlew_messages::void::Exclusions;
+use curlew_messages::void::{BatchVoids, Exclusions};
 use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{Finality, MemberId, Outcome};
 use serde::{Deserialize, Serialize};
+
+/// The session that has submitted a batch. Of a segment, only the member's own log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchOrigin {
+    /// The number of the session, which is positive.
+    pub session: u64,
+    /// Whether a process of the gateway's own member found the submitting one failed before the batch
+    /// closed. Its refusals are then not final.
+    pub is_orphaned: bool,
+}
+
+/// Encodes `None` as session 0.
+mod origin_encoding {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::BatchOrigin;
+
+    pub fn serialize<S: Serializer>(
+        origin: &Option<BatchOrigin>,
+        sink: S,
+    ) -> Result<S::Ok, S::Error> {
+        origin.unwrap_or(BatchOrigin { session: 0, is_orphaned: false }).serialize(sink)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        source: D,
+    ) -> Result<Option<BatchOrigin>, D::Error> {
+        Ok(Some(BatchOrigin::deserialize(source)?).filter(|origin| origin.session > 0))
+    }
+}
 
 /// The public state of one batch of any member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,11 +50,9 @@ pub struct BatchRecord {
     pub size: usize,
     /// The submitting member.
     pub member: MemberId,
-    /// The number of the submitting session.
-    pub session: u64,
-    /// Whether a replica of the gateway's own member found the submitting one failed before the batch
-    /// closed. Its refusals are then not final.
-    pub is_orphaned: bool,
+    /// `None` if the record is from a segment's chunk of batches. See [`Index::is_orphaned`](crate::index::Index::is_orphaned).
+    #[serde(with = "origin_encoding")]
+    pub origin: Option<BatchOrigin>,
     /// The policy that the transactions are audited under.
     pub policy_version: u64,
     /// The beacon of the draw.
@@ -105,6 +133,26 @@ impl BatchRecord {
             true => Finality::Final,
             false => self.exclusions.voids.get_finality(index, outcome),
         }
+    }
+
+    /// Whether a certificate that states `finality` for `position` is behind this record. A ledger node can
+    /// omit the end of the void window from its evidence.
+    pub fn supersedes_finality(&self, position: u64, finality: Option<Finality>) -> bool {
+        finality == Some(Finality::Voidable) && !self.get_state(position).is_voidable()
+    }
+
+    /// Whether the member has voided the payment at `position`, and only the [event](crate::VoidEvents) of that
+    /// void proves it so far.
+    pub fn needs_void_event(&self, position: u64) -> bool {
+        let index = (position - self.first_position) as usize;
+        let proven = BatchVoids::from(self.exclusions.voids.terms);
+        let finality = proven.get_finality(index, self.verdicts.get(index));
+        self.supersedes_finality(position, Some(finality))
+    }
+
+    /// Returns the session of a batch that is not closed.
+    pub(crate) fn get_open_session(&self) -> Option<u64> {
+        self.origin.filter(|_| !self.is_closed).map(|origin| origin.session)
     }
 
     /// Whether the transaction at `position`, which is in the batch, is a part of a statement.

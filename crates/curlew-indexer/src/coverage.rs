@@ -38,6 +38,7 @@ impl RowKind {
                     IMPORT_PROGRESS_KEY,
                     crate::skipped_log::KEY,
                     crate::stored_acceptances::KEY,
+                    crate::unsettled_batches::KEY,
                 ]
                 .contains(&key) =>
             {

@@ -19,6 +19,7 @@ use crate::index::{Cursor, Index, Row, Table};
 use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
 use crate::replay::{CurrentSessions, IndexSummary};
 use crate::skipped_log::SkippedLog;
+use crate::unsettled_batches::UnsettledBatches;
 
 /// What the cursor reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -181,10 +182,11 @@ impl Import {
         let summary =
             self.summary.take().ok_or_else(|| create_data_error("the segment has no summary"))?;
         let unclosed = (summary.unsettled_batches.iter())
-            .filter(|batch| batch.member == self.member && !batch.is_closed);
+            .filter(|batch| batch.member == self.member)
+            .filter_map(|batch| Some((batch.first_position, batch.get_open_session()?)));
         let cursor = Cursor {
             sessions: CurrentSessions::read(&self.index, self.member)?.0,
-            unclosed_batches: unclosed.map(|batch| (batch.first_position, batch.session)).collect(),
+            unclosed_batches: unclosed.collect(),
             ..summary.to_cursor(&self.segment.header)
         };
         let coverage = Coverage { is_importing: false, ..self.index.get_coverage()? };
@@ -195,7 +197,8 @@ impl Import {
             rows.extend(self.progress.build_group_rows(self.member, batch.first_position, barred));
         }
         rows.extend(has_skipped_log.then(|| SkippedLog::build_row(self.segment.header)));
-        rows.extend([cursor.to_row(), coverage.to_row()]);
+        let unsettled = UnsettledBatches::new(&summary.unsettled_batches, cursor.next_position);
+        rows.extend([unsettled.to_row(), cursor.to_row(), coverage.to_row()]);
         self.index.write(rows)
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
 use crate::backlog::BacklogCache;
-pub use crate::batch::BatchRecord;
+pub use crate::batch::{BatchOrigin, BatchRecord};
 use crate::subjects::Subject;
 use crate::summary::Summary;
 
@@ -55,7 +55,7 @@ pub enum Table {
     WrittenOffRanges,
     /// The payment rows of a [skipped log](crate::skipped_log), which those of [`Self::Payments`] replace.
     SkippedPayments,
-    /// The results of the queries for the subjects in that log.
+    /// The results of the queries for the subjects in that log, and its orphaned batches.
     Lookups,
 }
 

@@ -23,9 +23,11 @@ use crate::batch::Change;
 use crate::date_ranges::DateRanges;
 use crate::groups::GroupRow;
 use crate::index::{
-    BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, Table, UnindexedBatch,
+    BatchOrigin, BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, Table,
+    UnindexedBatch,
 };
-use crate::{SessionId, days, holders, policy_versions, reaudits};
+use crate::unsettled_batches::UnsettledBatches;
+use crate::{SessionId, VoidEvents, days, holders, policy_versions, reaudits};
 
 /// Applies ledger events to the index.
 pub struct IndexWriter {
@@ -41,21 +43,33 @@ pub struct IndexWriter {
     /// The time of the current block, and the terms of its remaining batches.
     annotation: (Option<WallTime>, std::vec::IntoIter<BatchTerms>),
     date_ranges: DateRanges,
+    /// Those of the blocks that were applied since the opening.
+    pub void_events: VoidEvents,
 }
 
 impl IndexWriter {
     /// Resumes at the stored position of `index`.
     pub fn open(index: Index) -> io::Result<Self> {
-        let (cache, changed_batches, unwritten_rows, annotation, date_ranges) = Default::default();
+        let batches = UnsettledBatches::read_records(&index)?;
+        Self::open_with_batches(index, batches)
+    }
+
+    /// Like [`Self::open`], given the written records of the unsettled `batches`.
+    pub(crate) fn open_with_batches(index: Index, batches: Vec<BatchRecord>) -> io::Result<Self> {
+        let (changed_batches, unwritten_rows, annotation, date_ranges) = Default::default();
+        let (voidable_records, cache) = (batches.into_iter())
+            .map(|batch| (batch.first_position, Box::new(batch)))
+            .partition(|(_, batch)| batch.has_all_verdicts());
         Ok(Self {
             cursor: index.get_cursor()?,
             index,
             cache,
-            voidable_records: BTreeMap::new(),
+            voidable_records,
             changed_batches,
             unwritten_rows,
             annotation,
             date_ranges,
+            void_events: VoidEvents::default(),
         })
     }
 
@@ -91,8 +105,15 @@ impl IndexWriter {
         sessions.open_session(claim.opening.session, claim.shards, claim.opening.nonce);
         let orphaned = unclosed_batches.iter().filter(|&(_, &it)| claim.orphans_session(it));
         for batch in Vec::from_iter(orphaned.map(|(&batch, _)| batch)) {
-            self.modify_batch(batch)?.is_orphaned = true;
+            self.orphan_batch(batch)?;
         }
+        Ok(())
+    }
+
+    /// Records that the process of the open `batch` has failed.
+    pub(crate) fn orphan_batch(&mut self, batch: u64) -> io::Result<()> {
+        let origin = self.modify_batch(batch)?.origin.as_mut();
+        origin.expect("the record of an open batch is from its block").is_orphaned = true;
         Ok(())
     }
 
@@ -191,6 +212,11 @@ impl IndexWriter {
             Event::Segment(SegmentEvent::Certified(ref segment)) => {
                 let coverage = self.index.get_coverage()?.add_segment(**segment);
                 self.unwritten_rows.push(coverage.to_row());
+                // An import by release 0.4.0 can have skipped the events that settle a loaded batch.
+                let settled = self.cache.range(..segment.header.max_floor.position);
+                for batch in Vec::from_iter(settled.map(|(&batch, _)| batch)) {
+                    self.release_batch(batch);
+                }
                 return Ok(None);
             }
             Event::Maintenance(_) | Event::Segment(SegmentEvent::Ended) => {
@@ -246,12 +272,6 @@ impl IndexWriter {
             self.release_batch(batch);
         }
         Ok(())
-    }
-
-    /// Prepares the unsettled `batch` for [`Self::add_acceptances`] and [`Self::add_verdicts`], which otherwise
-    /// ignore a batch that no event has named since the opening.
-    pub fn cache_batch(&mut self, batch: u64) -> io::Result<()> {
-        self.modify_batch(batch).map(drop)
     }
 
     /// Marks the transactions with `verdicts` as accepted. One of 4 voters is honest, and votes only
@@ -315,8 +335,15 @@ impl IndexWriter {
     /// Moves the cursor to `block`, whose events are applied.
     pub fn finish_block(&mut self, block: &CertifiedBlock) {
         let header = &block.result.header;
+        self.void_events.apply_block(block);
         (self.cursor.height, self.cursor.beacon) = (header.height, Some(block.beacon()));
-        self.cursor.next_position = header.next_position;
+        if std::mem::replace(&mut self.cursor.next_position, header.next_position)
+            != header.next_position
+        {
+            let batches =
+                UnsettledBatches::new(self.list_unsettled_batches(), header.next_position);
+            self.unwritten_rows.push(batches.to_row());
+        }
         if let Some(policy) = header.policy.filter(|it| it.version != self.cursor.policy_version) {
             self.cursor.policy_version = policy.version;
             let key = policy.version.to_be_bytes().to_vec();
@@ -324,18 +351,14 @@ impl IndexWriter {
         }
     }
 
-    /// Caches the written records of unsettled `batches`.
-    pub(crate) fn load_batches(&mut self, batches: Vec<BatchRecord>) {
-        for batch in batches {
-            let records =
-                if batch.has_all_verdicts() { &mut self.voidable_records } else { &mut self.cache };
-            records.insert(batch.first_position, Box::new(batch));
-        }
+    /// Returns the batches that are open or lack a verdict, and some whose settlement is imminent.
+    pub fn list_unsettled_batches(&self) -> impl Iterator<Item = &BatchRecord> {
+        self.cache.values().map(Box::as_ref)
     }
 
-    /// Returns the batches that were loaded or changed since the opening, and are not closed.
+    /// Returns the batches that are not closed.
     pub(crate) fn list_unclosed_batches(&self) -> impl Iterator<Item = &BatchRecord> {
-        self.cache.values().map(Box::as_ref).filter(|record| !record.is_closed)
+        self.list_unsettled_batches().filter(|record| !record.is_closed)
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
@@ -385,7 +408,7 @@ impl IndexWriter {
     }
 
     /// Returns the record of `batch`, and marks it as changed.
-    pub(crate) fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
+    fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
         let record = match self.cache.entry(batch) {
             Entry::Occupied(cached) => cached.into_mut(),
             Entry::Vacant(vacant) => match self.voidable_records.remove(&batch) {
@@ -432,8 +455,7 @@ fn create_record(
         first_position: batch.first_position,
         size: batch.size(),
         member: batch.member,
-        session: batch.session,
-        is_orphaned: false,
+        origin: Some(BatchOrigin { session: batch.session, is_orphaned: false }),
         policy_version: header.policy.map_or(0, |policy| policy.version),
         beacon: block.beacon(),
         roster_version: header.roster.version,
@@ -459,7 +481,7 @@ fn create_record(
     }
 }
 
-fn load_batch(index: &Index, position: u64) -> io::Result<BatchRecord> {
+pub(crate) fn load_batch(index: &Index, position: u64) -> io::Result<BatchRecord> {
     let message = || format!("the index lacks the batch of ordered position {position}");
     index.get_batch(position)?.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message()))
 }

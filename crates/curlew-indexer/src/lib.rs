@@ -38,6 +38,8 @@ mod stored_votes;
 pub mod subjects;
 pub mod summary;
 mod totals;
+mod unsettled_batches;
+mod void_events;
 
 pub use self::batch::Change;
 pub use self::coverage::Coverage;
@@ -51,3 +53,4 @@ pub use self::session::SessionId;
 pub use self::stored_acceptances::StoredAcceptances;
 pub use self::stored_votes::StoredVotes;
 pub use self::totals::{HELD_DATES_KEY, HeldDates};
+pub use self::void_events::VoidEvents;

@@ -13,7 +13,7 @@ use curlew_segments::{MemberBatch, TaggedTransaction, create_data_error};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::index::{BatchRecord, Index, Row};
+use crate::index::{BatchOrigin, BatchRecord, Index, Row};
 use crate::index_writer::build_own_rows;
 use crate::{GroupRow, SessionId};
 
@@ -100,5 +100,6 @@ pub(crate) fn build_batch_row(member: MemberId, batch: &MemberBatch) -> Row {
     };
     let (is_closed, result) = (batch.result.is_some(), batch.result.clone().unwrap_or_default());
     let settled = SettledBatch { first_position, size, member, block, lane: 0, result };
-    BatchRecord { session, is_orphaned, is_closed, ..settled.into() }.to_row()
+    let origin = Some(BatchOrigin { session, is_orphaned });
+    BatchRecord { origin, is_closed, ..settled.into() }.to_row()
 }

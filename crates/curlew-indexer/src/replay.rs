@@ -18,6 +18,7 @@ use curlew_rules::MemberId;
 use curlew_segments::{History, Key, TreeWriter, parse_value};
 use serde::{Deserialize, Serialize};
 
+use crate::VoidEvents;
 use crate::coverage::RowKind;
 use crate::holder_counts::write_holder_counts;
 use crate::index::{BatchRecord, Cursor, Index, Table};
@@ -93,8 +94,8 @@ impl Replay {
             (index, unsettled_batches) =
                 (index.with_base(history.clone()), summary.unsettled_batches);
         }
-        let (calendar, mut index_writer) = (index.get_calendar()?, IndexWriter::open(index)?);
-        index_writer.load_batches(unsettled_batches);
+        let calendar = index.get_calendar()?;
+        let index_writer = IndexWriter::open_with_batches(index, unsettled_batches)?;
         Ok(Self { base, store, index_writer, calendar })
     }
 
@@ -106,6 +107,11 @@ impl Replay {
     /// The index of all history up to [`Self::height`].
     pub fn index(&self) -> &Index {
         self.index_writer.index()
+    }
+
+    /// The voids of the applied blocks whose windows are open.
+    pub fn void_events(&self) -> &VoidEvents {
+        &self.index_writer.void_events
     }
 
     /// The height of the last block.
@@ -183,9 +189,10 @@ impl Replay {
         let key = CurrentSessions::build_key(opening.member);
         self.index().write(vec![(Table::Progress, key, sessions.to_stored())])?;
         let orphaned = (self.index_writer.list_unclosed_batches())
-            .filter(|batch| batch.member == opening.member && claim.orphans_session(batch.session));
+            .filter(|batch| batch.member == opening.member)
+            .filter(|batch| batch.get_open_session().is_some_and(|it| claim.orphans_session(it)));
         for batch in Vec::from_iter(orphaned.map(|batch| batch.first_position)) {
-            self.index_writer.modify_batch(batch)?.is_orphaned = true;
+            self.index_writer.orphan_batch(batch)?;
         }
         Ok(())
     }

@@ -52,7 +52,6 @@ impl BatchRecord {
     }
 }
 
-/// Only the member's own log has the session of a batch.
 impl From<SettledBatch> for BatchRecord {
     fn from(
         SettledBatch { first_position, size, member, block, lane, result }: SettledBatch,
@@ -61,8 +60,7 @@ impl From<SettledBatch> for BatchRecord {
             first_position,
             size: size.into(),
             member,
-            session: 0,
-            is_orphaned: false,
+            origin: None,
             policy_version: block.policy_version,
             beacon: block.beacon,
             roster_version: block.roster_version,

@@ -17,8 +17,8 @@ use curlew_segments::{History, Key, MemberLog, create_data_error};
 use serde::{Deserialize, Serialize};
 
 use crate::backfill::complete_range;
-use crate::index::{Index, PaymentRow, Row, Table};
-use crate::index_writer::build_own_rows;
+use crate::index::{BatchRecord, Index, PaymentRow, Row, Table};
+use crate::index_writer::{build_own_rows, load_batch};
 use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
 use crate::subjects::Subject;
 
@@ -28,6 +28,9 @@ pub(crate) const KEY: &[u8] = b"skipped-log";
 const SUBJECT_PREFIX: u8 = 0;
 /// There, it precedes the tag of a [`PaymentRow`].
 const ROW_PREFIX: u8 = 1;
+/// There, it precedes the first position of an orphaned batch. Other threads copy the records of batches from
+/// the segments, so a field of the record could be overwritten.
+const ORPHAN_PREFIX: u8 = 2;
 
 /// The log up to the end of one segment, and the progress of its import.
 #[derive(Serialize, Deserialize)]
@@ -66,7 +69,43 @@ fn build_lookup_key(prefix: u8, tag: Tag) -> Vec<u8> {
     [&[prefix][..], &tag.0].concat()
 }
 
+fn build_orphan_key(first_position: u64) -> Vec<u8> {
+    [&[ORPHAN_PREFIX][..], &first_position.to_be_bytes()].concat()
+}
+
+fn build_orphan_row(first_position: u64) -> Row {
+    (Table::Lookups, build_orphan_key(first_position), Vec::new())
+}
+
+/// Returns whether the batch at `first_position` is orphaned by the chunk of `log` that settles it, which ends at
+/// `height` or later.
+fn find_orphaning(
+    log: &MemberLog,
+    history: &History,
+    height: u64,
+    first_position: u64,
+) -> io::Result<bool> {
+    for chunk in log.scan_chunks(history, height..u64::MAX) {
+        let batch = chunk?.1.into_batches().find(|it| it.first_position == first_position);
+        if let Some(batch) = batch.filter(|it| it.is_orphaned || it.result.is_some()) {
+            return Ok(batch.is_orphaned);
+        }
+    }
+    Err(create_data_error(format!("the member's log lacks the result of batch {first_position}")))
+}
+
 impl Index {
+    /// Returns [`BatchOrigin::is_orphaned`](crate::index::BatchOrigin::is_orphaned) of the member's own `batch`, in
+    /// which [`Self::get_attempt`] has found a transient refusal.
+    pub fn is_orphaned(&self, batch: &BatchRecord) -> io::Result<bool> {
+        match batch.origin {
+            Some(origin) => Ok(origin.is_orphaned),
+            None => {
+                Ok(self.0.get(Table::Lookups, &build_orphan_key(batch.first_position))?.is_some())
+            }
+        }
+    }
+
     /// Returns the skipped log while its import is unfinished.
     pub fn get_unimported_log(&self) -> io::Result<Option<SkippedLog>> {
         Ok(self.get_skipped_log()?.filter(|log| !log.is_imported()))
@@ -182,6 +221,13 @@ impl SkippedLog {
                     if index.get_batch(position)?.is_none() {
                         complete_range(index, history, position..position + 1)?;
                     }
+                    let record = load_batch(index, position)?;
+                    if record.origin.is_none()
+                        && record.get_state(position).is_transient_refusal()
+                        && find_orphaning(&log, history, height, batch.first_position)?
+                    {
+                        rows.push(build_orphan_row(batch.first_position));
+                    }
                     let own_rows =
                         Vec::from_iter(build_own_rows(session, position, &[transaction]));
                     rows.extend(own_rows.into_iter().map(|row| match row {
@@ -224,6 +270,7 @@ impl SkippedLog {
                     Some(_) => complete_range(index, history, positions)?,
                     None => {}
                 }
+                rows.extend(batch.is_orphaned.then(|| build_orphan_row(batch.first_position)));
                 rows.extend(self.progress.add_batch(member, &nonces, batch)?);
             }
             if self.is_imported() {

@@ -270,7 +270,7 @@ pub struct Proof {
     /// The `Voted` event in which the ledger recorded the verdicts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recording: Option<CertifiedEvent>,
-    /// The `VoidWindowEnded` event of a voidable batch.
+    /// The `VoidWindowEnded` event of a voidable batch or, from member version 5 on, the payment's `Voided` event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window_end: Option<CertifiedEvent>,
 }
@@ -346,6 +346,11 @@ impl Proof {
                     if ended == batch.first_position =>
                 {
                     voids.end_window(voided);
+                }
+                Event::Voided { batch: voided, indices }
+                    if voided == batch.first_position && indices.contains(index) =>
+                {
+                    voids.voided = indices;
                 }
                 _ => return Err(CertificateError::NotRecorded(position)),
             }

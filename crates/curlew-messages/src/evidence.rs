@@ -25,7 +25,7 @@ pub struct Evidence {
     pub votes: Vec<SignedVote>,
     /// The event that recorded the verdict.
     pub recording: Option<CertifiedEvent>,
-    /// The event that ended the void window of the batch.
+    /// The event that ended the void window of the batch, or that voided the transaction.
     pub window_end: Option<CertifiedEvent>,
 }
 

@@ -199,10 +199,19 @@ impl LedgerReader {
                 bail!("no accepted transaction has position {position}")
             }
         };
+        let find_void = move |replay: &Replay, network: &Network| {
+            Ok(replay.void_events().find_event(network, position))
+        };
+        let void = &self.read_replay(find_void).await?;
+        if batch.needs_void_event(position) && void.is_none() {
+            return Ok(None);
+        }
         let fetch = |QueryContext { client, network, beacon_key, .. }| async move {
-            let assemble = |evidence: Evidence| {
+            let assemble = |mut evidence: Evidence| {
+                evidence.window_end = void.clone().or(evidence.window_end);
                 (evidence.assemble(&network, &beacon_key, position))
                     .filter(|certificate| !certificate.claims.provisional)
+                    .filter(|it| !batch.supersedes_finality(position, it.claims.finality))
             };
             let floor = Floor::default();
             client

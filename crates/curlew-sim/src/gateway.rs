@@ -410,7 +410,7 @@ impl Simulation {
             for request in EvidenceRequest::split(batch.first_position, index, &batch.heights) {
                 evidence.merge(collect_evidence(&archive, &request).await);
             }
-            assembler.assemble_with(evidence)
+            assembler.assemble_with(&batch, evidence)
         };
         let mut certificate = assembler.assemble_or_fetch(&batch, fetch).now_or_never()?.ok()?;
         if self.config.has_bug(PlantedBug::ThreeSignatures) {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use curlew_gateway::Request;
+use curlew_indexer::backfill::complete_range;
 use curlew_indexer::index::Index;
 use curlew_indexer::skipped_log::SkippedLog;
 use curlew_indexer::subjects::{ChunkReplies, Subject};
@@ -25,6 +26,17 @@ impl Simulation {
     /// Holds the background import of the first gateway of `member` for `duration_ms`.
     pub fn delay_log_import(&mut self, member: MemberId, duration_ms: u64) {
         self.get_gateway_node(NodeId::Gateway(member)).import_due_ms = self.now_ms() + duration_ms;
+    }
+
+    /// Copies the batches from the floor on that the first gateway of `member` lacks, as its process does after an
+    /// import.
+    pub fn backfill_batches(&self, member: MemberId) {
+        let index = self.gateways[&NodeId::Gateway(member)].get_index();
+        let coverage = index.get_coverage().expect("the index is valid");
+        let Some(latest) = coverage.latest else { return };
+        let history = History { header: latest.header, source: self.get_all_segments() };
+        let positions = coverage.get_floor().position.max(1)..coverage.get_first_position();
+        complete_range(&index, &history, positions).expect("the segments have the batches");
     }
 
     /// Looks up the subjects of `request`. Byzantine ledger nodes answer first, and name no chunk.

@@ -20,6 +20,9 @@ pub enum AssemblyError {
     /// The index has no verdict yet.
     #[error("the verdict is pending")]
     VerdictPending,
+    /// The payment is voided, and the process lacks the event that proves it before the end of the window.
+    #[error("the payment is voided, and has a certificate once its void window has ended")]
+    UnprovenVoid,
     /// Neither the memory nor a ledger node has enough evidence.
     #[error("no ledger node supplied the signatures")]
     MissingEvidence,
@@ -39,6 +42,8 @@ impl Reader<'_> {
         let mut evidence =
             own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default();
         evidence.votes.extend(self.durability.find_stored_votes(position).cloned());
+        let void = self.ledger.index_writer.void_events.find_event(&self.ledger.network, position);
+        evidence.window_end = evidence.window_end.or(void);
         evidence
     }
 
@@ -91,12 +96,18 @@ impl CertificateAssembler {
         batch.verdicts.get(index).map(drop).ok_or(AssemblyError::VerdictPending)
     }
 
-    /// Returns the verified certificate that the memory and a ledger node's `evidence` make.
-    pub fn assemble_with(&self, mut evidence: Evidence) -> Option<Certificate> {
+    /// Returns the verified certificate that the memory and a ledger node's `evidence` make, unless it is behind
+    /// `batch`, the index's record.
+    pub fn assemble_with(
+        &self,
+        batch: &BatchRecord,
+        mut evidence: Evidence,
+    ) -> Option<Certificate> {
         evidence.merge(self.local.clone());
         // A ledger node that omits the recording must not make the certificate provisional.
         (evidence.assemble(&self.network, &self.beacon_key, self.position))
             .filter(|certificate| self.is_unrecorded() || !certificate.claims.provisional)
+            .filter(|it| !batch.supersedes_finality(self.position, it.claims.finality))
     }
 
     /// Returns the certificate from memory, or else the output of `fetch`, which is polled only then.
@@ -106,7 +117,10 @@ impl CertificateAssembler {
         fetch: impl Future<Output = Option<C>>,
     ) -> Result<C, AssemblyError> {
         self.check_verdict(batch)?;
-        if let Some(certificate) = self.assemble_with(Evidence::default()) {
+        if batch.needs_void_event(self.position) && self.local.window_end.is_none() {
+            return Err(AssemblyError::UnprovenVoid);
+        }
+        if let Some(certificate) = self.assemble_with(batch, Evidence::default()) {
             return Ok(certificate.into());
         }
         fetch.await.ok_or(AssemblyError::MissingEvidence)

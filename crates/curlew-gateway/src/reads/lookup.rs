@@ -1,6 +1,9 @@
 //! The lookup of a payment's latest attempt.
 
+use std::io;
+
 use curlew_api::PaymentState;
+use curlew_indexer::index::BatchRecord;
 use curlew_indexer::subjects::Subject;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::Shard;
@@ -108,24 +111,29 @@ impl Reader<'_> {
         if let Some(content_tag) = self.submissions.payments.pipeline.get_content_tag(id_tag) {
             return Ok(Some(create_pending(content_tag)));
         }
-        let Some(row) = self.ledger.index_writer.index().get_attempt(subject, id_tag)? else {
+        let index = self.ledger.index_writer.index();
+        let Some(row) = index.get_attempt(subject, id_tag)? else {
             return Ok(None);
         };
         if self.submissions.payments.unreported_acceptances.contains_key(&row.position) {
             return Ok(Some(create_pending(row.content_tag)));
         }
-        let (state, is_orphaned, policy_version) = (self.ledger.index_writer)
-            .read_batch(row.position, |batch| {
-                (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)
-            })?;
-        let state = explain_placeholder(row.content_tag, state)
-            .explain_refusal(|| self.ledger.calendar.check_admission(kind, row.settlement_date));
+        let read_state = |batch: &BatchRecord| {
+            let state = explain_placeholder(row.content_tag, batch.get_state(row.position))
+                .explain_refusal(|| {
+                    self.ledger.calendar.check_admission(kind, row.settlement_date)
+                });
+            let is_interrupted = state.is_transient_refusal() && index.is_orphaned(batch)?;
+            io::Result::Ok((state, is_interrupted, batch.policy_version))
+        };
+        let (state, is_interrupted, policy_version) =
+            self.ledger.index_writer.read_batch(row.position, read_state)??;
         Ok(Some(Attempt {
             content_tag: row.content_tag,
             state,
             ordering: Some((row.position, policy_version)),
             is_own: row.session.nonce == self.ledger.nonce,
-            is_interrupted: is_orphaned && state.is_transient_refusal(),
+            is_interrupted,
         }))
     }
 }

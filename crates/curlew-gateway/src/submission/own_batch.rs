@@ -108,6 +108,8 @@ pub(crate) struct OwnBatch {
     pub(crate) votes: Vec<SignedVote>,
     /// The events that recorded verdicts, with their transactions.
     recordings: Vec<(EventReference, IndexSet)>,
+    /// The event that ended the void window.
+    pub(crate) window_end: Option<EventReference>,
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(crate) count: VoteCount,
 }
@@ -140,6 +142,7 @@ impl OwnBatch {
             substitutes: Substitutes::default(),
             votes: Vec::new(),
             recordings: Vec::new(),
+            window_end: None,
             count: VoteCount { tallies, verdicts: Outcomes::default() },
         }
     }
@@ -237,7 +240,7 @@ impl OwnBatch {
             acceptance: self.acceptance.as_ref().map(|(event, _)| event.prove()),
             votes: votes.cloned().collect(),
             recording: recording.map(|(event, _)| event.prove()),
-            window_end: None,
+            window_end: self.window_end.as_ref().map(EventReference::prove),
         }
     }
 }

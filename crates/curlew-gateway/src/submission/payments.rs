@@ -91,8 +91,8 @@ impl Payments {
                 }
                 PaymentState::Pending | PaymentState::Refused(_) => {
                     self.statistics.refused_count += 1;
-                    let is_counted =
-                        !record.is_orphaned && !own_batch.is_uplink_late && !is_superseded();
+                    let is_orphaned = record.origin.is_some_and(|origin| origin.is_orphaned);
+                    let is_counted = !is_orphaned && !own_batch.is_uplink_late && !is_superseded();
                     if self.pipeline.retry_payment(id_tag, is_counted) {
                         continue;
                     }

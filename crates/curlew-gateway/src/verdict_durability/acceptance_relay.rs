@@ -2,25 +2,35 @@
 //! cannot reach the ledger. Every process of the member does so, also after a restart.
 //!
 //! The dealing process reports an acceptance without its verdict only once that event is on its disk. After
-//! a power loss it then needs no ledger node to obtain the verdict.
+//! a power loss it then needs no ledger node to obtain the verdict. A later process fetches the events that a kill
+//! or an import has skipped before it opens its session, and so before it reports their acceptances.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use curlew_indexer::StoredAcceptances;
-use curlew_indexer::index::{BatchRecord, Index};
-use curlew_messages::block::Event;
-use curlew_messages::message::Message;
+use curlew_indexer::index::BatchRecord;
+use curlew_messages::block::{CertifiedEvent, Event};
+use curlew_messages::message::{EvidenceRequest, Message};
 use curlew_messages::{IndexSet, NodeId};
 
 use super::DurabilityContext;
-use crate::error::GatewayError;
+use crate::ledger::LedgerView;
 use crate::submission::own_batch::EventReference;
 
 /// How long an accepted transaction may lack its verdict before its acceptance is flushed to the index.
 const STORAGE_TIMEOUT_MS: u64 = 500;
 /// How long it may lack it before the holders get the acceptance, and how often that is repeated.
 const RELAY_INTERVAL_MS: u64 = 2000;
+/// Marks the requests for missing acceptances. The process's other queries count their request ids from 0.
+pub(crate) const ACCEPTANCE_REQUEST_ID: u64 = u64::MAX;
+/// The most batches whose acceptances are requested at a time.
+const MAX_REQUESTED_BATCH_COUNT: usize = 8;
+/// How often such a request is repeated.
+const REQUEST_INTERVAL_MS: u64 = 500;
+/// For this long after the gateway has reached the latest block, its session waits for the replies. Blocks that
+/// no ledger node serves must not stop the member's payments.
+const FETCH_TIMEOUT_MS: u64 = 2000;
 
 /// The acceptances of the member's unsettled batches, by first position.
 #[derive(Default)]
@@ -32,11 +42,27 @@ pub(super) struct AcceptanceRelay {
     has_unwritten_change: bool,
     /// For each unflushed event of `stored`: the durable version that has it, its batch and its transactions.
     unflushed: VecDeque<(u64, u64, IndexSet)>,
+    /// The closed batches whose acceptances precede the index's cursor and are not in `stored`, each with the time
+    /// of its next request.
+    missing: BTreeMap<u64, u64>,
+    /// When the session stops waiting for `missing`.
+    fetch_deadline_ms: Option<u64>,
 }
 
 impl AcceptanceRelay {
-    pub(super) fn load(index: &Index) -> io::Result<Self> {
-        Ok(Self { stored: StoredAcceptances::load(index)?, ..Self::default() })
+    pub(super) fn load(ledger: &LedgerView) -> io::Result<Self> {
+        let stored = StoredAcceptances::load(ledger.index_writer.index())?;
+        let is_missing = |record: &&BatchRecord| {
+            let event = stored.events.get(&record.first_position);
+            record.member == ledger.member && record.is_closed && !covers_overdue(event, record)
+        };
+        let missing = ledger.index_writer.list_unsettled_batches().filter(is_missing);
+        let missing = missing.map(|record| (record.first_position, 0)).collect();
+        Ok(Self { stored, missing, ..Self::default() })
+    }
+
+    pub(super) fn is_fetching(&self, now_ms: u64) -> bool {
+        !self.missing.is_empty() && self.fetch_deadline_ms.is_none_or(|it| now_ms < it)
     }
 
     pub(super) fn add_acceptance(&mut self, now_ms: u64, batch: u64, event: EventReference) {
@@ -48,6 +74,7 @@ impl AcceptanceRelay {
     pub(super) fn apply_event(&mut self, event: &Event) {
         if let Event::Settled { batch } = event {
             self.recent.remove(batch);
+            self.missing.remove(batch);
             self.has_unwritten_change |= self.stored.events.remove(batch).is_some();
         }
     }
@@ -57,9 +84,68 @@ fn get_overdue(record: &BatchRecord) -> IndexSet {
     record.accepted - record.verdicts.indices() - record.written_off
 }
 
+/// Whether `event` accepts each transaction of `record` that lacks its verdict.
+fn covers_overdue(event: Option<&CertifiedEvent>, record: &BatchRecord) -> bool {
+    let acceptance = event.and_then(|it| it.event.get_acceptance());
+    (get_overdue(record) - acceptance.map(|(_, it)| it.indices).unwrap_or_default()).is_empty()
+}
+
 impl DurabilityContext<'_> {
+    /// Asks all ledger nodes for the first missing acceptances, if that is due.
+    pub(crate) fn request_acceptances(&mut self, now_ms: u64) -> io::Result<()> {
+        let (relay, ledger) = (&mut self.durability.acceptance_relay, &self.ledger);
+        if relay.missing.is_empty()
+            || ledger.catch_up.is_importing()
+            || ledger.beacon_key().is_none()
+        {
+            return Ok(());
+        }
+        if ledger.follower.is_synchronized(now_ms) {
+            relay.fetch_deadline_ms.get_or_insert(now_ms + FETCH_TIMEOUT_MS);
+        }
+        let first = relay.missing.iter_mut().take(MAX_REQUESTED_BATCH_COUNT);
+        for (&batch, due_ms) in first.filter(|(_, due_ms)| now_ms >= **due_ms) {
+            *due_ms = now_ms + REQUEST_INTERVAL_MS;
+            let read = |record: &BatchRecord| (get_overdue(record), record.heights.clone());
+            let (overdue, heights) = ledger.index_writer.read_batch(batch, read)?;
+            let index = overdue.iter().next().unwrap_or_default();
+            for request in EvidenceRequest::split(batch, index, &heights) {
+                let request = EvidenceRequest { request_id: ACCEPTANCE_REQUEST_ID, ..request };
+                let frame = Message::GetEvidence(request).to_frame();
+                for firm in ledger.network.voting_firms() {
+                    self.outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the unverified `event` in a reply to [`Self::request_acceptances`].
+    pub(crate) fn handle_acceptance(
+        &mut self,
+        now_ms: u64,
+        event: CertifiedEvent,
+    ) -> io::Result<()> {
+        let (relay, ledger) = (&mut self.durability.acceptance_relay, &self.ledger);
+        if let Some((batch, _)) = event.event.get_acceptance()
+            && relay.missing.contains_key(&batch)
+            && ledger.index_writer.read_batch(batch, |it| covers_overdue(Some(&event), it))?
+            && let Some((beacon_key, verifier)) = ledger.follower.beacon_key()
+            && event.verify(verifier).is_ok()
+        {
+            relay.missing.remove(&batch);
+            relay.stored.beacon_key = Some(beacon_key.clone());
+            relay.stored.events.insert(batch, event);
+            relay.has_unwritten_change = true;
+            if relay.missing.is_empty() {
+                self.advance_acceptance_relay(now_ms)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Stores, sends and reports the acceptances that are due.
-    pub(crate) fn advance_acceptance_relay(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+    pub(crate) fn advance_acceptance_relay(&mut self, now_ms: u64) -> io::Result<()> {
         if !self.ledger.catch_up.is_importing() {
             self.store_acceptances(now_ms)?;
             self.send_acceptances(now_ms)?;

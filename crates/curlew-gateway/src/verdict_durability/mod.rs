@@ -23,6 +23,7 @@ use curlew_messages::entry::Tag;
 use curlew_messages::message::Outbox;
 use curlew_messages::report::SignedVote;
 
+pub(crate) use self::acceptance_relay::ACCEPTANCE_REQUEST_ID;
 use self::acceptance_relay::AcceptanceRelay;
 use self::peer_votes::PeerVotes;
 pub(crate) use self::peer_votes::VoteStatus;
@@ -55,16 +56,27 @@ pub(crate) struct DurabilityContext<'a> {
 }
 
 impl VerdictDurability {
-    pub(crate) fn load(index: &Index) -> io::Result<Self> {
+    pub(crate) fn load(ledger: &LedgerView) -> io::Result<Self> {
         Ok(Self {
             verdict_queries: VerdictQueries::default(),
-            acceptance_relay: AcceptanceRelay::load(index)?,
+            acceptance_relay: AcceptanceRelay::load(ledger)?,
             vote_receipts: BTreeMap::new(),
             own_progress: BTreeMap::new(),
             peer_votes: PeerVotes::default(),
             vote_relay: VoteRelay::default(),
-            stored_votes: StoredVotes::load(index)?,
+            stored_votes: StoredVotes::load(ledger.index_writer.index())?,
         })
+    }
+
+    /// Handles the end of an import, which has skipped blocks.
+    pub(crate) fn handle_import(&mut self, ledger: &LedgerView) -> io::Result<()> {
+        self.acceptance_relay = AcceptanceRelay::load(ledger)?;
+        Ok(())
+    }
+
+    /// Whether the first session must wait for an acceptance that holders may need.
+    pub(crate) fn is_fetching_acceptances(&self, now_ms: u64) -> bool {
+        self.acceptance_relay.is_fetching(now_ms)
     }
 
     /// Forgets what `event` has recorded or settled.

@@ -97,7 +97,6 @@ impl DurabilityContext<'_> {
         batch: u64,
         verdicts: &Outcomes,
     ) -> Result<(), GatewayError> {
-        self.ledger.index_writer.cache_batch(batch)?;
         for add_change in [IndexWriter::add_acceptances, IndexWriter::add_verdicts] {
             if let Some(change) = add_change(&mut self.ledger.index_writer, batch, verdicts) {
                 self.ledger.activity.record_change(&change);

@@ -47,6 +47,8 @@ pub(super) struct Admission {
     /// That of each item, or none if the response is streamed.
     pub payment_ids: Vec<String>,
     pub is_array: bool,
+    /// Whether a repeated payment is voidable by a gateway that may lack the latest block.
+    pub is_incomplete: bool,
 }
 
 /// The items of a request before their admission.
@@ -73,12 +75,22 @@ pub(super) async fn admit_payments<B: GatewayBackend>(
     let body = Arc::new(body);
     let admit = || admit_by_present_view(gateway, body.clone(), query, is_streamed);
     let admission = admit().await?;
-    if !admission.rejections.values().any(ApiError::depends_on_ledger) {
+    // An outdated roster or policy must reject no payment, and an outdated index must hide no void.
+    let has_rejection = admission.rejections.values().any(ApiError::depends_on_ledger);
+    if !has_rejection && !admission.submission.states.iter().any(|state| state.is_voidable()) {
         return Ok(admission);
     }
-    // An outdated roster or policy must reject no payment.
-    gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-    admit().await.map_err(ApiError::hide_overload)
+    let Err(cause) = gateway.open_view(RecencyQuery::Periodic).await.require_complete() else {
+        return admit().await.map_err(ApiError::hide_overload);
+    };
+    // A client releases a voidable payment that has passed, and another process may have confirmed its void.
+    let has_verdict = |state: &PaymentState| state.is_voidable() && state.satisfies(Wait::Verdict);
+    if has_rejection
+        || !gateway.backend.is_sole_process() && admission.submission.states.iter().any(has_verdict)
+    {
+        return Err(cause.into());
+    }
+    Ok(Admission { is_incomplete: true, ..admission })
 }
 
 /// Like [`admit_payments`], by the gateway's present view of the ledger.
@@ -130,7 +142,7 @@ async fn admit_by_present_view<B: GatewayBackend>(
         rejections.extend(error.map(|error| (index, error.into())));
     }
     let matches = Matches { policy_version, by_index: matches };
-    Ok(Admission { submission, rejections, matches, payment_ids, is_array })
+    Ok(Admission { submission, rejections, matches, payment_ids, is_array, is_incomplete: false })
 }
 
 /// Gives each of `payments` that has no error yet the one of [`GatewayBackend::check_references`].

@@ -71,7 +71,8 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     {
         return Ok(gateway.retry_schedule.reject_request(excess));
     }
-    let Admission { submission, mut rejections, matches, payment_ids, is_array } = admission?;
+    let Admission { submission, mut rejections, matches, payment_ids, is_array, is_incomplete } =
+        admission?;
     if !is_array && let Some((_, error)) = rejections.pop_first() {
         return Err(error);
     }
@@ -87,7 +88,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     // Only `Wait::None` has proved that this process was not replaced before the admission.
     let create_view = |states: &[PaymentState]| {
         let is_unproven = query.wait != Wait::None && gateway.backend.has_replicas();
-        View::from_mark(is_unproven && states.contains(&PaymentState::Pending))
+        View::from_mark(is_incomplete || is_unproven && states.contains(&PaymentState::Pending))
     };
     if is_streamed {
         let stream = progress.wait_for_stream(rejections, matches).await;

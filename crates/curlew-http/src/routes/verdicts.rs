@@ -106,14 +106,17 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
 pub(crate) async fn get_certificate<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     position: Result<Path<u64>, PathRejection>,
-) -> Result<Json<serde_json::Value>, ApiError> {
+) -> Result<(View, Json<serde_json::Value>), ApiError> {
     let Path(position) = position?;
     match gateway.await_backend(gateway.backend.get_certificate(position)).await {
         Err(BackendError::NotFound) => {
             let detail = format!("no accepted transaction has position {position}");
             Err(ApiError::new(ProblemKind::NotFound, detail))
         }
-        result => Ok(Json(result?)),
+        result => {
+            let (certificate, is_incomplete) = result?;
+            Ok((View::from_mark(is_incomplete), Json(certificate)))
+        }
     }
 }
 

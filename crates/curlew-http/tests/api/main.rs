@@ -3,6 +3,7 @@
 mod connections;
 mod errors;
 mod failover;
+mod finality;
 mod messages;
 mod openapi;
 mod overload;

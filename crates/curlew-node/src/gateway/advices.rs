@@ -429,10 +429,12 @@ pub(super) async fn wait_for_verdicts(
             || Instant::now() >= deadline
             || !matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
         {
-            for denial in
-                verdicts.values_mut().filter(|it| matches!(it, Err(BackendError::NotAccepted)))
-            {
-                *denial = recency.clone().and(Err(BackendError::NotAccepted));
+            for result in verdicts.values_mut() {
+                if let (Err(BackendError::NotAccepted | BackendError::VerdictPending), Err(cause)) =
+                    (&result, &recency)
+                {
+                    *result = Err(cause.clone());
+                }
             }
             return Ok(verdicts);
         }

@@ -280,6 +280,11 @@ impl GatewayBackend for Backend {
         self.driver.get_read_view().is_replicated()
     }
 
+    fn is_sole_process(&self) -> bool {
+        let view = self.driver.get_read_view();
+        view.has_complete_index() && !view.is_replicated()
+    }
+
     fn get_excess_delay(&self) -> Option<std::time::Duration> {
         self.driver.excess_delay_ms.borrow().map(std::time::Duration::from_millis)
     }
@@ -375,9 +380,13 @@ impl GatewayBackend for Backend {
         view.truncate_page(page, from).map_err(create_unavailable_error)
     }
 
-    async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
-        let timeout = certificates::RECORDING_TIMEOUT;
-        Ok(serde_json::json!(certificates::get_certificate(self, position, timeout).await?))
+    async fn get_certificate(
+        &self,
+        position: u64,
+    ) -> Result<(serde_json::Value, bool), BackendError> {
+        let (certificate, is_incomplete) =
+            certificates::get_current_certificate(self, position).await?;
+        Ok((serde_json::json!(certificate), is_incomplete))
     }
 
     async fn get_day_report(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{Finality, PaymentState, Wait};
 use curlew_gateway::{AssemblyError, CertificateAssembler, Request, Response};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::{BatchRecord, Index};
@@ -28,31 +28,51 @@ pub(super) async fn get_certificate(
 ) -> Result<TransactionCertificate, BackendError> {
     let view = backend.driver.get_read_view();
     let result = assemble_certificate(backend, position, recording_timeout).await;
-    let is_own = |batch: BatchRecord| batch.member == backend.member;
-    if matches!(result, Err(BackendError::VerdictPending | BackendError::Unavailable(_)))
-        && view.is_replicated()
-        && backend.find_batch(position).await?.is_none_or(is_own)
+    if !matches!(result, Err(BackendError::VerdictPending | BackendError::Unavailable(_))) {
+        return result;
+    }
+    let batch = backend.find_batch(position).await?;
+    let is_own_payment = batch.as_ref().is_none_or(|it| it.member == backend.member);
+    if view.is_replicated()
+        && is_own_payment
         && let Some(certificate) = fetch_replica_certificate(backend, position).await
+        && !batch.is_some_and(|it| it.supersedes_finality(position, certificate.claims.finality))
     {
         return Ok((*certificate).into());
     }
-    // Another process of the member may have served the verdict from a block that this one lacks.
-    if matches!(result, Err(BackendError::VerdictPending))
-        && (view.is_replicated() || !view.has_complete_index())
-        && let Some(is_own_payment) = backend.find_batch(position).await?.map(is_own)
-    {
-        backend.prove_recency(RecencyQuery::Periodic).await?;
-        let view = backend.driver.get_read_view();
-        return match assemble_certificate(backend, position, Duration::ZERO).await {
-            // The verdict of another member's payment is served only from a block.
-            Err(error @ BackendError::VerdictPending) if is_own_payment => {
-                let check = view.check_pending_verdict(backend.member, position);
-                check.map_err(create_unavailable_error).and(Err(error))
-            }
-            result => result,
-        };
+    let Err(BackendError::VerdictPending) = result else { return result };
+    // The verdict may be in a block that this process lacks.
+    backend.prove_recency(RecencyQuery::Periodic).await?;
+    let view = backend.driver.get_read_view();
+    match assemble_certificate(backend, position, Duration::ZERO).await {
+        // The verdict of another member's payment is served only from a block.
+        Err(error @ BackendError::VerdictPending) if is_own_payment => {
+            let check = view.check_pending_verdict(backend.member, position);
+            check.map_err(create_unavailable_error).and(Err(error))
+        }
+        result => result,
     }
-    result
+}
+
+/// Like [`get_certificate`], and also returns whether it says `voidable` without a proof of recency.
+pub(super) async fn get_current_certificate(
+    backend: &Backend,
+    position: u64,
+) -> Result<(TransactionCertificate, bool), BackendError> {
+    let query_id = backend.select_query(RecencyQuery::Periodic).await?;
+    let certificate = get_certificate(backend, position, RECORDING_TIMEOUT).await?;
+    let finality = certificate.claims().finality;
+    if finality != Some(Finality::Voidable) {
+        return Ok((certificate, false));
+    }
+    let is_incomplete = backend.wait_for_query(query_id).await.is_err();
+    // The finality changes at most once, so a second certificate needs no proof.
+    match backend.find_batch(position).await? {
+        Some(batch) if batch.supersedes_finality(position, finality) => {
+            Ok((get_certificate(backend, position, RECORDING_TIMEOUT).await?, false))
+        }
+        _ => Ok((certificate, is_incomplete)),
+    }
 }
 
 /// Returns the certificate from the member's process that dealt `position`, if that serves its verdict.
@@ -102,7 +122,8 @@ async fn assemble_certificate(
                 return fetch_foreign_certificate(backend, &assembler, (&batch, position), floor)
                     .await;
             }
-            let (beacon_key, assemble) = (assembler.beacon_key(), |it| assembler.assemble_with(it));
+            let beacon_key = assembler.beacon_key();
+            let assemble = |evidence| assembler.assemble_with(&batch, evidence);
             backend
                 .ledger
                 .fetch_certificate(&network, beacon_key, (&batch, position), floor, assemble)
@@ -111,7 +132,9 @@ async fn assemble_certificate(
         return assembler.assemble_or_fetch(&batch, fetch).await.map_err(|error| match error {
             AssemblyError::WrittenOff => BackendError::WrittenOff,
             AssemblyError::VerdictPending => BackendError::VerdictPending,
-            AssemblyError::MissingEvidence => BackendError::Unavailable(error.to_string()),
+            AssemblyError::UnprovenVoid | AssemblyError::MissingEvidence => {
+                BackendError::Unavailable(error.to_string())
+            }
         });
     }
 }
@@ -134,7 +157,7 @@ async fn fetch_foreign_certificate(
             };
             collected.merge(evidence?.select_transaction(batch.first_position, index));
         }
-        assembler.assemble_with(collected).map(Into::into)
+        assembler.assemble_with(batch, collected).map(Into::into)
     };
     let list_all = |floor| batches.iter().flat_map(|it| list_requests(it, &set, floor)).collect();
     let mut requests: Vec<_> = list_all(floor);

@@ -1,5 +1,6 @@
 //! What a gateway serves after a restart, and how it treats its index.
 
+mod equivalence;
 mod repetitions;
 mod served_verdicts;
 mod vote_receipts;

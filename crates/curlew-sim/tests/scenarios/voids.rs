@@ -7,6 +7,7 @@ use curlew_ledger::BlockInput;
 use curlew_messages::block::Event;
 use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
+use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::{Motion, VoidWindow};
 use curlew_messages::message::Message;
 use curlew_messages::void::{VoidRequest, VoidTerms};
@@ -470,4 +471,73 @@ fn gateway_rejects_a_void_before_version_4() {
         matches!(&result, Err(Rejection::NotReady(reason)) if reason.contains("no voids")),
         "{result:?}"
     );
+}
+
+#[test]
+fn certificate_is_never_behind_the_index() {
+    let mut simulation = start_with_limits(create_config(VOIDABLE, 3000));
+    let (payment, state) = complete_amount(&mut simulation, "voided", "1");
+    let positions = [state, complete_amount(&mut simulation, "kept", "1").1];
+    let [voided, kept] = positions.map(|state| state.get_position().unwrap());
+    complete_void(&mut simulation, payment);
+    simulation.run_for(500);
+    let get_finality = |it: &mut Simulation, member, position| {
+        it.request_certificate(member, position).and_then(|it| it.claims.finality)
+    };
+    for member in [MEMBER, OTHER_MEMBER] {
+        assert_eq!(get_finality(&mut simulation, member, voided), Some(Finality::Voided));
+        assert_eq!(get_finality(&mut simulation, member, kept), Some(Finality::Voidable));
+    }
+    let earlier = simulation.request_certificate(OTHER_MEMBER, kept).unwrap().proof;
+    let mut forged = simulation.request_certificate(OTHER_MEMBER, kept).unwrap();
+    forged.proof.window_end =
+        simulation.request_certificate(MEMBER, voided).unwrap().proof.window_end;
+    forged.claims.finality = Some(Finality::Voided);
+    let error = forged.verify(simulation.network().genesis()).err();
+    assert!(matches!(error, Some(CertificateError::NotRecorded(_))), "{error:?}");
+    simulation.run_for(5000);
+    assert_eq!(get_finality(&mut simulation, MEMBER, voided), Some(Finality::Voided));
+
+    // A ledger node that lacks the end of the window sends the other parts.
+    let mut evidence = Evidence {
+        inclusion: Some(earlier.inclusion),
+        acceptance: earlier.acceptance,
+        votes: earlier.votes,
+        recording: earlier.recording,
+        window_end: None,
+    };
+    let current = simulation.request_certificate(OTHER_MEMBER, kept).unwrap();
+    let batch = simulation.get_index(OTHER_MEMBER).get_batch(kept).unwrap().unwrap();
+    let assembler = simulation.get_gateway(OTHER_MEMBER).unwrap().create_assembler(kept).unwrap();
+    assert!(assembler.assemble_with(&batch, evidence.clone()).is_none());
+    evidence.window_end = current.proof.window_end;
+    assert!(assembler.assemble_with(&batch, evidence).is_some());
+    assert_clean(simulation);
+}
+
+#[test]
+fn certificate_of_an_unsettled_batch_is_final_after_its_window_without_a_ledger_node() {
+    let mut simulation = start_with_limits(create_config(VOIDABLE, 1000));
+    // The ledger records no verdict, so the batch stays in the gateway's memory.
+    simulation.begin_fault(Fault::VoteLoss);
+    let position = complete_amount(&mut simulation, "kept", "1").1.get_position().unwrap();
+    simulation.run_for(3000);
+    assert_eq!(get_listed_finality(&simulation, MEMBER, position), Some(Finality::Final));
+    let evidence = simulation.get_gateway(MEMBER).unwrap().collect_evidence(position);
+    assert!(evidence.inclusion.is_some() && evidence.window_end.is_some());
+    let certificate = simulation.request_certificate(MEMBER, position).unwrap();
+    assert_eq!(certificate.claims.finality, Some(Finality::Final));
+}
+
+#[test]
+fn voided_payment_has_no_certificate_that_release_0_4_rejects() {
+    let config = Config { genesis_version: 4, ..create_config(VOIDABLE, 3000) };
+    let mut simulation = start_with_limits(config);
+    let (payment, state) = complete_amount(&mut simulation, "voided", "1");
+    complete_void(&mut simulation, payment);
+    let position = state.get_position().unwrap();
+    assert!(simulation.request_certificate(MEMBER, position).is_none());
+    simulation.run_for(5000);
+    let claims = simulation.request_certificate(MEMBER, position).unwrap().claims;
+    assert_eq!(claims.finality, Some(Finality::Voided));
 }

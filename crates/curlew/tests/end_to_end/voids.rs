@@ -209,12 +209,14 @@ fn require_final_accepts_only_the_certificate_of_a_final_payment() {
         cluster.run_offline(&format!("{arguments} {option}"))
     };
     let voidable = wait_until("the ledger has the verdict", || {
-        Some(export(voided_position)).filter(|it| it["claims"]["provisional"] == false)
+        Some(export(final_position)).filter(|it| it["claims"]["provisional"] == false)
     });
     verify(&voidable, "--require-final").expect_error(&["was voidable", "void window"]);
 
-    let voided = wait_until("the window has ended", || {
-        Some(export(voided_position)).filter(|it| it["claims"]["finality"] == "voided")
+    let voided = wait_until("the ledger has the verdict", || {
+        let certificate = export(voided_position);
+        assert_eq!(certificate["claims"]["finality"], "voided");
+        Some(certificate).filter(|it| it["claims"]["provisional"] == false)
     });
     verify(&voided, "--require-final").expect_error(&["is voided"]);
     let execution = verify(&voided, "");

@@ -5,6 +5,7 @@
 mod harness;
 mod liars;
 mod network;
+mod phases;
 mod table;
 
 use std::time::Duration;
@@ -90,7 +91,8 @@ fn every_read_gives_the_current_answer_or_an_error() {
     let advice =
         Read::Request { target: "v1/advice/verify".into(), body_file: Some("breach.json") };
     check_read(&network, "cut off, but still ready", &(advice, "well_formed"));
-    let (position, date) = (network.change_answers().to_string(), network.date.clone());
+    let position = network.run_without_stale_nodes(TestNetwork::change_answers);
+    let (position, date) = (position.to_string(), network.date.clone());
 
     let key = create_joiners(&network.cluster);
     let expand = |text: String| {

@@ -29,6 +29,15 @@ pub struct TestNetwork {
 impl TestNetwork {
     /// Starts with two payments that pass every rule, and a backup of the gateway.
     pub fn start() -> Self {
+        let mut network = Self::create("");
+        network.submit_payments("first.csv", &["listed,m01,m02,D,SECOND", "first,m02,m01,D,C"]);
+        network.wait_for_exposure("pass");
+        network.back_up_gateway();
+        network
+    }
+
+    /// Starts a cluster with the further `options` of `cluster up`.
+    pub fn create(options: &str) -> Self {
         let cluster = TestCluster::create();
         cluster.write_file("first.txt", "FIRST\n");
         let limits =
@@ -36,21 +45,30 @@ impl TestNetwork {
         cluster.write_file("limits.csv", limits);
         let arguments = "cluster up --firms 7 --auditors-per-firm 1 --members 2 --limits limits.csv \
                          --sanctions first.txt --checkpoint-interval 1s --statement-window 1h";
-        cluster.run_command(arguments).expect_success();
+        cluster.run_command(&format!("{arguments} {options}")).expect_success();
         let (stale_links, current_links, consensus_links, processes) = Default::default();
         let tomorrow = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24);
         let date = tomorrow.strftime("%F").to_string();
         let runtime = Runtime::new().unwrap();
-        let mut network =
-            Self { stale_links, current_links, consensus_links, processes, date, cluster, runtime };
-        network.submit_payments("first.csv", &["listed,m01,m02,D,SECOND", "first,m02,m01,D,C"]);
-        network.wait_for_exposure("pass");
-        stop_nodes(&[network.get_node("m01")]).unwrap();
-        let backup = network.cluster.get_path("backup");
-        copy_directory(&network.get_node("m01").data_directory(), &backup).unwrap();
-        network.redirect_readers();
-        network.cluster.run_command("cluster start m01").expect_success();
-        network
+        Self { stale_links, current_links, consensus_links, processes, date, cluster, runtime }
+    }
+
+    /// Copies the disk of the gateway, and restarts it behind the proxies.
+    pub fn back_up_gateway(&mut self) {
+        stop_nodes(&[self.get_node("m01")]).unwrap();
+        let backup = self.cluster.get_path("backup");
+        copy_directory(&self.get_node("m01").data_directory(), &backup).unwrap();
+        self.redirect_readers();
+        self.cluster.run_command("cluster start m01").expect_success();
+    }
+
+    /// Keeps [`STALE_NODES`] at their present height while `action` runs, and afterwards.
+    pub fn run_without_stale_nodes<T>(&mut self, action: impl FnOnce(&Self) -> T) -> T {
+        let stale_nodes = STALE_NODES.map(|name| self.get_node(name));
+        stop_nodes(&stale_nodes).unwrap();
+        let result = action(self);
+        stale_nodes.iter().for_each(|node| self.start_without_peers(node));
+        result
     }
 
     /// Has m02 exceed its daily limit, and writes that payment's advice to `breach.json`.
@@ -73,11 +91,8 @@ impl TestNetwork {
         self.spawn_node("gateway", &gateway);
     }
 
-    /// Changes the answer of every read while [`STALE_NODES`] are down, and starts them without their
-    /// peers. Returns the position of the new member's payment.
-    pub fn change_answers(&mut self) -> u64 {
-        let stale_nodes = STALE_NODES.map(|name| self.get_node(name));
-        stop_nodes(&stale_nodes).unwrap();
+    /// Changes the answer of every read. Returns the position of the new member's payment.
+    pub fn change_answers(&self) -> u64 {
         let cluster = &self.cluster;
         cluster.run_command("member add --wait").expect_success();
         let position = self.submit_payments("later.csv", &["new,m03,m01,D,C"]);
@@ -102,7 +117,6 @@ impl TestNetwork {
         ] {
             cluster.run_command(arguments).expect_success();
         }
-        stale_nodes.iter().for_each(|node| self.start_without_peers(node));
         position
     }
 
@@ -126,7 +140,7 @@ impl TestNetwork {
     }
 
     /// Submits 60 EUR for each of `rows`, and returns the position of the first.
-    fn submit_payments(&self, file_name: &str, rows: &[&str]) -> u64 {
+    pub fn submit_payments(&self, file_name: &str, rows: &[&str]) -> u64 {
         let rows = Vec::from_iter(rows.iter().map(|row| format!("{row},60.00,EUR,{}", self.date)));
         self.cluster.write_payments(file_name, &rows);
         let results = self.cluster.run_command(&format!("submit {file_name} --wait")).expect_rows();

@@ -34,7 +34,7 @@ pub const REQUESTS: &[(&str, &str, Option<&str>, &str)] = &[
     ("get /v1/holders/{position}", "holders/POSITION", None, "live_holders"),
 ];
 
-/// The endpoints that write, that read only the gateway's own payments, or whose answer is constant.
+/// The endpoints that write, or whose answer is constant. `phases` has those that read the gateway's own payments.
 pub const OTHER_ENDPOINTS: &[&str] = &[
     "post /v1/payments",
     "post /v1/payments/void",

@@ -35,6 +35,10 @@ pub struct State {
     /// Whether `check_recency` fails.
     pub is_stale: bool,
     pub has_replicas: bool,
+    /// That of the payments that are accepted from now on.
+    pub finality: Finality,
+    /// Whether a successful `check_recency` applies a block that voids every payment.
+    pub has_unapplied_void: bool,
     /// The `is_ambiguous` of the `OutdatedStatement` errors that the next submissions get, the last first.
     pub outdated_statements: Vec<bool>,
     /// Whether statements are refused as `TotalsNotFixed`.
@@ -96,7 +100,7 @@ impl TestBackend {
                 position,
                 policy_version: POLICY_VERSION,
                 outcome: None,
-                finality: Finality::Final,
+                finality: state.finality,
             })
         });
     }

@@ -47,8 +47,16 @@ impl GatewayBackend for TestBackend {
     }
 
     async fn check_recency(&self, query: curlew_http::RecencyQuery) -> Result<(), BackendError> {
-        self.lock_state().recency_queries.push(query);
-        match self.lock_state().is_stale {
+        let state = &mut *self.lock_state();
+        state.recency_queries.push(query);
+        for entry in
+            state.entries.iter_mut().filter(|_| state.has_unapplied_void && !state.is_stale)
+        {
+            if let PaymentState::Accepted { finality, .. } = &mut entry.state {
+                *finality = curlew_api::Finality::Voided;
+            }
+        }
+        match state.is_stale {
             true => Err(BackendError::Unavailable("the gateway is cut off".into())),
             false => Ok(()),
         }
@@ -216,10 +224,10 @@ impl GatewayBackend for TestBackend {
         Ok(Page { transactions, next: next.max(from), reaudit_verdict_count: 0 })
     }
 
-    async fn get_certificate(&self, position: u64) -> Result<Value, BackendError> {
+    async fn get_certificate(&self, position: u64) -> Result<(Value, bool), BackendError> {
         let entry = *self.lock_state().get_transaction(position).ok_or(BackendError::NotFound)?;
         let outcome = entry.outcome.ok_or(BackendError::VerdictPending)?;
-        Ok(json!({"position": position, "outcome": outcome.to_bits()}))
+        Ok((json!({"position": position, "outcome": outcome.to_bits()}), false))
     }
 
     async fn get_day_report(
