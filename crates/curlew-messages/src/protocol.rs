@@ -214,6 +214,8 @@ define_protocol_config! {
     retries_exclusions_at_once: bool = false, V4 => true;
     /// Later checkpoints leave out the same dealers until an attempt fails, if that required no repair.
     keeps_dealer_exclusions: bool = false, V4 => true;
+    /// If no single firm explains why the runs disagree, the committee names the holders of the inconsistent rows.
+    locates_inconsistent_holders: bool = false, V5 => true;
 
     // Resharing.
 

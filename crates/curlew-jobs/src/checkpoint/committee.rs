@@ -161,7 +161,14 @@ impl Member<'_> {
             check_degrees(session, members, contributions).await?;
             let missing_counts =
                 self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
-            check_runs(session, self.quorums, contributions, missing_counts).await?;
+            check_runs(
+                session,
+                self.quorums,
+                contributions,
+                missing_counts,
+                job.network.protocol(),
+            )
+            .await?;
             let claims = contributions.iter().map(|(&dealer, it)| (dealer, &it.claim));
             if !has_claims_for_all_rows(&job.network, &self.start.inputs, claims) {
                 return Err(Fault::Failed(Failure::MissingRows));

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::vector::dot;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat};
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::ProtocolConfig;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::checkpoint::Failure;
 use curlew_mpc::{Abort, Exchange, Lanes, Session};
 
@@ -87,6 +88,7 @@ pub(super) async fn check_runs<E: Exchange>(
     quorums: &Quorums,
     contributions: &BTreeMap<AuditorId, Contribution>,
     missing_counts: Extension,
+    protocol: &ProtocolConfig,
 ) -> Result<(), Fault> {
     // What a dealer sent for a run that avoids its firm is ignored.
     let get_term = |(&dealer, contribution): (&AuditorId, &Contribution), run| {
@@ -107,12 +109,9 @@ pub(super) async fn check_runs<E: Exchange>(
         let avoiding: Vec<_> = avoiding.map(|(_, &run)| run).collect();
         avoiding.windows(2).map(|pair| pair[0] - pair[1]).collect()
     }));
-    let words = Lanes::from_single(Extension::as_words(&tests.concat()).to_vec());
-    let lengths = Lanes::from_single(tests.iter().map(|test| 2 * test.len()).collect());
-    let shares = session.authenticate(&words).await;
-    let results = session.test_zero(&shares, &lengths).await;
+    let results = test_zero_vectors(session, &tests).await?;
     let (&[do_runs_agree, has_all_rows], diagnostics) =
-        results.get_lane(0)?.split_first_chunk().expect("each test has a result");
+        results.split_first_chunk().expect("each test has a result");
     if do_runs_agree {
         return if has_all_rows { Ok(()) } else { Err(Fault::Failed(Failure::MissingRows)) };
     }
@@ -122,9 +121,43 @@ pub(super) async fn check_runs<E: Exchange>(
     let dealers: Vec<_> = dealers.map(|(&dealer, _)| dealer).collect();
     let firms = quorums.firms.iter().zip(firm_diagnostics).filter(|(_, explains)| **explains);
     let firms: Vec<_> = firms.map(|(&firm, _)| firm).collect();
-    Err(Fault::Failed(match (dealers.is_empty(), firms.is_empty()) {
-        (false, _) => Failure::Suspects(dealers),
-        (true, false) => Failure::Runs(firms),
-        (true, true) => Failure::Runs(quorums.firms.clone()),
-    }))
+    if !dealers.is_empty() {
+        return Err(Fault::Failed(Failure::Suspects(dealers)));
+    }
+    let firms = match firms.len() != 1 && protocol.locates_inconsistent_holders {
+        true => list_influential_firms(session, quorums, &runs).await?,
+        false => firms,
+    };
+    Err(Fault::Failed(Failure::Runs(if firms.is_empty() { quorums.firms.clone() } else { firms })))
+}
+
+/// Returns the firms whose absence changes the `runs` in another way than that of any other firm. They hold the
+/// inconsistent rows. A difference of two runs depends only on the errors, so the tests reveal no payment.
+async fn list_influential_firms<E: Exchange>(
+    session: &mut Session<E>,
+    quorums: &Quorums,
+    runs: &[Extension],
+) -> Result<Vec<FirmId>, Abort> {
+    let by_pair = BTreeMap::from_iter(quorums.runs.iter().copied().zip(runs.iter().copied()));
+    let get_run = |first: usize, second: usize| by_pair[&[first.min(second), first.max(second)]];
+    let tests = Vec::from_iter(quorums.runs.iter().map(|pair @ &[first, second]| {
+        let others = (0..quorums.firms.len()).filter(|other| !pair.contains(other));
+        others.map(|other| get_run(first, other) - get_run(second, other)).collect()
+    }));
+    let results = test_zero_vectors(session, &tests).await?;
+    let equal_pairs = quorums.runs.iter().zip(results).filter(|(_, is_equal)| *is_equal);
+    let interchangeable = BTreeSet::from_iter(equal_pairs.flat_map(|(pair, _)| *pair));
+    let firms = quorums.firms.iter().enumerate();
+    Ok(firms.filter(|(index, _)| !interchangeable.contains(index)).map(|it| *it.1).collect())
+}
+
+/// Opens, for each of the shared `vectors`, whether all of its elements are zero.
+async fn test_zero_vectors<E: Exchange>(
+    session: &mut Session<E>,
+    vectors: &[Vec<Extension>],
+) -> Result<Vec<bool>, Abort> {
+    let words = Lanes::from_single(Extension::as_words(&vectors.concat()).to_vec());
+    let lengths = Lanes::from_single(vectors.iter().map(|vector| 2 * vector.len()).collect());
+    let shares = session.authenticate(&words).await;
+    Ok(session.test_zero(&shares, &lengths).await.get_lane(0)?.to_vec())
 }

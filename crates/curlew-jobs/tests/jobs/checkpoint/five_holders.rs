@@ -100,7 +100,7 @@ fn member_and_liar_among_five_holders_stop_no_close() {
 
 #[test]
 fn member_and_two_liars_among_six_or_seven_holders_stop_no_close() {
-    (0..6).for_each(|seed| close_with_forged_payment(seed, 2, seed as usize % 2));
+    (0..42).for_each(|seed| close_with_forged_payment(seed, 2, seed as usize % 2));
 }
 
 #[test]
