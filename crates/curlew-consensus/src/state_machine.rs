@@ -52,7 +52,7 @@ pub enum SigningRule {
     AtOnce,
     /// Once a quorum has announced the same result, which takes one more message delay.
     AfterQuorum,
-    /// Not at all, since other releases may sign at once. The node writes no snapshot either.
+    /// Not at all, since the release lacks the rules in force. The node writes no snapshot either.
     Never,
 }
 

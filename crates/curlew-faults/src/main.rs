@@ -78,8 +78,7 @@ struct RunArguments {
     /// the `curlew` beside it or on the PATH]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
-    /// The `curlew` of a default build, from which the group upgrade moves to a build with the feature
-    /// next-protocol
+    /// The `curlew` with the previous protocol version, from which the group upgrade starts
     #[arg(long, value_name = "FILE")]
     previous_executable: Option<PathBuf>,
     /// Where to create the clusters

@@ -117,7 +117,7 @@ impl Releases {
                 let names = self.join_names(self.list_ledger_nodes(|it| it > Some(version)));
                 ensure!(
                     names.is_empty(),
-                    "roll back {names} first: without the preparation, a later release signs no block"
+                    "roll back {names} first: without the preparation, a later release writes no snapshot"
                 );
             }
             ProtocolChange::Require(version) => self.check_gateways(version)?,
@@ -235,10 +235,10 @@ impl Releases {
         let names = self.join_names(self.list_ledger_nodes(|it| it > Some(allowed)));
         (!names.is_empty()).then(|| {
             format!(
-                "{names} sign no block, because the version of their release is not prepared; start \
-                 the previous release there, or approve `curlew protocol prepare`, which needs {} \
-                 signing nodes",
-                self.network.max_faulty_firm_count() + 1
+                "{names} run a release whose version is not prepared, so blocks are slower and they \
+                 write no snapshot; approve `curlew protocol prepare {}`, or start the previous \
+                 release there",
+                allowed + 1
             )
         })
     }

@@ -13,7 +13,9 @@ use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::block::{Event, SkippableEvent};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::reaudit::Rule;
-use curlew_messages::maintenance::{ApprovalOutcome, MaintenanceEvent, Motion, Proposal};
+use curlew_messages::maintenance::{
+    ApprovalOutcome, ApprovalRequest, MaintenanceEvent, Motion, Proposal,
+};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::upgrade::ProtocolChange::{self, Activate, Prepare, Require, RequireForced};
 use curlew_messages::{FirmId, NodeId, ProtocolVersion};
@@ -124,11 +126,14 @@ fn list_outcomes(
     change: ProtocolChange,
     then: impl FnOnce(&mut Simulation),
 ) -> Vec<ApprovalOutcome> {
-    let (height, motion) = (simulation.blocks().len(), Motion::ChangeProtocol(change));
-    let proposal = Proposal::Motion(motion);
-    for entry in simulation.fixture().approve_proposal(firms.map(FirmId), height as u64, &proposal)
-    {
-        simulation.add_entry(entry);
+    let (height, proposal) =
+        (simulation.blocks().len() as u64, Proposal::Motion(Motion::ChangeProtocol(change)));
+    for firm in firms.map(FirmId) {
+        let request = ApprovalRequest {
+            run_id: Some(height),
+            ..ApprovalRequest::new(firm, height, proposal.clone())
+        };
+        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ApprovalRequest(request)));
     }
     simulation.run_for(1000);
     let height = simulation.blocks().len();

@@ -250,10 +250,29 @@ impl Certifier {
                 biased;
                 () = &mut retry => {
                     self.announce_digest(subject, digest);
+                    self.record_shares_as_announcements(subject, digest, message);
                     self.report_dispute(subject, digest, false);
                     retry.set(tokio::time::sleep(RETRY_INTERVAL));
                 }
                 received = receiver.receive() => self.add_share(subject, received?),
+            }
+        }
+    }
+
+    /// A node that signs at once announces nothing, but a valid share shows that it has `digest`.
+    fn record_shares_as_announcements(
+        &mut self,
+        subject: Subject,
+        digest: Digest,
+        message: &Digest,
+    ) {
+        let (announcements, key) =
+            (self.announcements.entry(subject).or_default(), &self.membership.key);
+        for (&index, share) in self.shares.get(&subject).into_iter().flatten() {
+            if share
+                .is_some_and(|it| key.verify_share(index, message, &it.undivide(key.node_count)))
+            {
+                announcements.record(index, digest);
             }
         }
     }

@@ -156,26 +156,24 @@ pub async fn run_stopped_attesters(testbed: &mut Testbed) -> anyhow::Result<()> 
     expect_refusal(testbed, &format!("prepare {NEXT_VERSION}"), "do not roll back").await
 }
 
-/// So many ledger nodes install the next release without a preparation that too few sign.
+/// All but f ledger nodes install the next release without a preparation, and one of them stops. Neither release
+/// then has enough nodes to certify a block alone.
 pub async fn run_unprepared_upgrade(testbed: &mut Testbed) -> anyhow::Result<()> {
     let ledger_nodes = testbed.list_nodes(Role::Ledger);
     let early = &ledger_nodes[testbed.fault_tolerance..];
-    testbed.begin_outage("  halted");
-    stop_for_release(testbed, early, Release::Next)?;
-    testbed.cluster.spawn_nodes(early).await?;
-    wait_until(async || {
-        let error = check_probe(early[0].read_monitoring_address()?, Probe::Readiness).await.err();
-        let reason = format!("{:#}", error.context("the node is ready")?);
-        ensure!(reason.contains("curlew protocol prepare"), "the node is not ready: {reason}");
-        Ok(())
-    })
-    .await?;
-    let problems = &run_protocol_command(testbed, "status").await?["problems"];
-    ensure!(problems.to_string().contains(&early[0].name), "the problems are {problems}");
-    let height = read_greatest_height(&ledger_nodes).await?;
-    sleep(BASELINE_DURATION).await;
-    ensure!(read_greatest_height(&ledger_nodes).await? == height, "f nodes certify blocks");
-    install_release(testbed, early, Release::Previous).await
+    for node in early.chunks(1) {
+        install_release(testbed, node, Release::Next).await?;
+    }
+    let problems = run_protocol_command(testbed, "status").await?["problems"].to_string();
+    let expected = [&early[0].name, "curlew protocol prepare"];
+    ensure!(expected.iter().all(|it| problems.contains(it)), "the problems are {problems}");
+    testbed.kill_nodes(&early[..1]).await?;
+    testbed.expect_service(BASELINE_DURATION).await?;
+    testbed.restart_nodes(&early[..1]).await?;
+    for node in early.chunks(1) {
+        install_release(testbed, node, Release::Previous).await?;
+    }
+    Ok(())
 }
 
 /// The next release has the defect `behaviour` at f + 1 ledger nodes, which could certify their own result.

@@ -24,10 +24,10 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// The request for a peer's attestation. No request for a segment is empty, and release 0.4.0 answers with no bytes.
 pub(super) const ATTESTATION_REQUEST: &[u8] = b"";
 
-/// The readiness of a node whose release is later than the version in force, without a preparation.
-pub(super) const UNPREPARED_RELEASE: &str = "the node signs no block, because the firms have not \
-    prepared the protocol version of its release; start the previous release, or have them approve \
-    `curlew protocol prepare`";
+/// The warning of a node whose release is later than the version in force, without a preparation.
+pub(super) const UNPREPARED_RELEASE: &str = "the firms have not prepared the protocol version of \
+    this release, so blocks are slower and the node writes no snapshot; have them approve \
+    `curlew protocol prepare`, or start the previous release";
 
 /// Returns when a node whose release has `latest_version` signs the block after a roster with `versions`.
 pub(super) fn get_signing_rule(versions: Versions, latest_version: u8) -> SigningRule {
@@ -37,7 +37,7 @@ pub(super) fn get_signing_rule(versions: Versions, latest_version: u8) -> Signin
         || protocol_version < ProtocolVersion::FIRST_ROLLING.into()
     {
         SigningRule::AtOnce
-    } else if protocol_version <= latest_version && upgrade.is_some() {
+    } else if protocol_version <= latest_version {
         SigningRule::AfterQuorum
     } else {
         SigningRule::Never
@@ -108,7 +108,7 @@ mod tests {
         for (protocol_version, upgrade, latest_version, expected) in [
             (3, None, 4, SigningRule::AtOnce),
             (4, None, 4, SigningRule::AtOnce),
-            (4, None, 5, SigningRule::Never),
+            (4, None, 5, SigningRule::AfterQuorum),
             (4, prepared, 4, SigningRule::AfterQuorum),
             (4, prepared, 5, SigningRule::AfterQuorum),
             (5, None, 4, SigningRule::Never),

@@ -193,10 +193,14 @@ async fn report_status(
     let (clock, mut is_unprepared) = (Clock::start(), false);
     loop {
         let status = consensus.get_status();
-        let rule = get_signing_rule(network.borrow().versions(), ProtocolVersion::LATEST.into());
+        let versions = network.borrow().versions();
+        let rule = get_signing_rule(versions, ProtocolVersion::LATEST.into());
         let was_unprepared = std::mem::replace(
             &mut is_unprepared,
-            rule == SigningRule::Never && status.is_voting && !status.is_behind,
+            rule == SigningRule::AfterQuorum
+                && versions.upgrade.is_none()
+                && status.is_voting
+                && !status.is_behind,
         );
         if is_unprepared && !was_unprepared {
             warn!("{UNPREPARED_RELEASE}");
@@ -208,7 +212,6 @@ async fn report_status(
             _ if !status.is_member => Err("the current epoch does not include the node's key"),
             _ if !status.is_voting => Err("the node has yet to confirm that its disk is current"),
             _ if status.height == 0 => Err("the node has no certified block"),
-            _ if is_unprepared => Err(UNPREPARED_RELEASE),
             _ if consensus.get_dispute().is_some_and(|it| it.is_outvoted) => Err(
                 "the node's result differs from that of the others; see `curlew protocol status`",
             ),

@@ -20,6 +20,14 @@ fn start_with_late_auditor(firm_count: usize, is_resumed: bool) -> Simulation {
     simulation.submit_payments(MEMBER, 20, 0);
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 20));
     if is_resumed {
+        // A vote that precedes the gateway's sight of the ledger's acceptance would count as timely.
+        assert!(
+            simulation.run_until(TIMEOUT_MS, |it| it
+                .batches()
+                .values()
+                .all(|it| it.acceptance.is_some()))
+        );
+        simulation.run_for(50);
         simulation.end_fault(pause);
     }
     simulation

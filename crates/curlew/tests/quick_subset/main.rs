@@ -81,7 +81,7 @@ async fn upgrade_that_waits_counts_no_stopped_or_rolled_back_ledger_node() {
 
 #[cfg(all(feature = "next-protocol", feature = "byzantine"))]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn upgrade_that_is_unprepared_or_diverges_halts_until_its_rollback() {
+async fn upgrade_that_is_unprepared_continues_and_one_that_diverges_halts_until_its_rollback() {
     let selection = "upgrade/unprepared,upgrade/divergent-result,upgrade/divergent-state,upgrade/divergent-replay";
     expect_clean_run_with_firms(selection, 12, 1).await;
 }
