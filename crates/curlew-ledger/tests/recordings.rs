@@ -1,4 +1,4 @@
-//! Executes the blocks of simulations that release 0.3.0 recorded. A failure means that a rule, a
+//! Executes the blocks of simulations that releases 0.3.0 and 0.4.0 recorded. A failure means that a rule, a
 //! timeout or a state field has changed for a released protocol version.
 
 use std::process::Command;
@@ -11,8 +11,7 @@ use curlew_messages::codec::{self, Stored};
 use curlew_messages::{Network, ProtocolVersion};
 use serde::Deserialize;
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.3.0/recordings/recordings.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 
 #[derive(Deserialize)]
 struct Recording {
@@ -35,8 +34,8 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     *Digest::compute("recording", bytes).0.first_chunk().unwrap()
 }
 
-/// Returns the first difference from `recording`.
-fn replay_recording(recording: &Recording) -> Result<(), String> {
+/// Returns the first difference from `recording`, whose release has `latest_version`.
+fn replay_recording(recording: &Recording, latest_version: ProtocolVersion) -> Result<(), String> {
     let network = Network::new(serde_json::from_str(&recording.genesis_json).unwrap()).unwrap();
     let mut ledger = Ledger::new(Arc::new(network));
     for (height, block) in (1..).zip(&recording.blocks) {
@@ -52,20 +51,32 @@ fn replay_recording(recording: &Recording) -> Result<(), String> {
             return Err(format!("block {height} leaves another snapshot"));
         }
     }
-    assert!(ledger.network().protocol_version() <= ProtocolVersion::V3);
+    assert!(ledger.network().protocol_version() <= latest_version);
     Ok(())
 }
 
-#[test]
-fn recorded_blocks_have_the_results_and_snapshots_of_release_0_3() {
+fn check_recordings(release: &str, latest_version: ProtocolVersion) {
+    let archive = format!("{FIXTURE_DIRECTORY}/{release}/recordings/recordings.tar.xz");
     let directory = tempfile::tempdir().unwrap();
-    let status = Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&directory).status();
+    let status = Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status();
     assert!(status.unwrap().success());
     let files = Vec::from_iter(std::fs::read_dir(&directory).unwrap().map(Result::unwrap));
     assert!(!files.is_empty());
     let differences = Vec::from_iter(files.iter().filter_map(|file| {
         let recording = codec::decode(&std::fs::read(file.path()).unwrap()).unwrap();
-        replay_recording(&recording).err().map(|error| format!("{:?}: {error}", file.file_name()))
+        replay_recording(&recording, latest_version)
+            .err()
+            .map(|error| format!("{:?}: {error}", file.file_name()))
     }));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[test]
+fn recorded_blocks_have_the_results_and_snapshots_of_release_0_3() {
+    check_recordings("0.3.0", ProtocolVersion::V3);
+}
+
+#[test]
+fn recorded_blocks_have_the_results_and_snapshots_of_release_0_4() {
+    check_recordings("0.4.0", ProtocolVersion::V4);
 }

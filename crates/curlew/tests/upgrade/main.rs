@@ -14,6 +14,7 @@ mod lost_payments;
 mod members;
 mod release_0_2;
 mod release_0_3;
+mod release_0_4;
 mod stored_records;
 mod stuck_reaudits;
 mod unnoticed_losses;
