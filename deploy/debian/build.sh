@@ -41,7 +41,7 @@ Version: $version
 Architecture: $architecture
 Maintainer: Curlew maintainers <maintainers@curlew.example>
 Installed-Size: $(du --summarize --block-size=1K $root | cut -f1)
-Depends: ${libraries#shlibs:Depends=}, systemd | systemd-sysusers
+Depends: ${libraries#shlibs:Depends=}, procps, systemd | systemd-sysusers
 Section: net
 Priority: optional
 Description: audit of private payments by committees of auditors

@@ -24,6 +24,18 @@ tests:
           - exp_labels: { severity: warning, instance: faulty }
             exp_annotations:
               summary: 'faulty is not ready. Its /ready has the reason.'
+  # The faulty node is in a crash loop, and the normal one restarts once.
+  - interval: 1m
+    input_series:
+      - { series: 'curlew_ready{instance="normal"}', values: 1x5 stale 0 1x5 }
+      - { series: 'curlew_ready{instance="faulty"}', values: 0 stale 0 stale stale 0 stale 0 stale }
+    alert_rule_test:
+      - alertname: CurlewNodeNotReady
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: faulty }
+            exp_annotations:
+              summary: 'faulty is not ready. Its /ready has the reason.'
   - interval: 1m
     input_series:
       - { series: 'curlew_ledger_height{instance="normal"}', values: 0+60x40 }

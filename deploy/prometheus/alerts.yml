@@ -9,7 +9,8 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} does not answer scrapes.'
       - alert: CurlewNodeNotReady
-        expr: curlew_ready == 0
+        # A failed scrape of a node in a crash loop must not restart the wait.
+        expr: last_over_time(curlew_ready[5m]) == 0
         for: 2m
         labels: { severity: warning }
         annotations:

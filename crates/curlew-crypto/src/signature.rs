@@ -36,6 +36,13 @@ impl PublicKey {
         VerificationKey::try_from(self.0).is_ok()
     }
 
+    /// Whether the point has a small order, so that anyone can sign for it.
+    pub fn is_weak(&self) -> bool {
+        // The neutral point and a scalar of zero.
+        let forgery = Signature(std::array::from_fn(|index| u8::from(index == 0)));
+        self.verify(&[], &forgery).is_ok()
+    }
+
     /// Checks `signature` over `message`.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), InvalidSignature> {
         VerificationKey::try_from(self.0)

@@ -109,7 +109,7 @@ impl Governance {
         // No limit between two earlier members changes, so this reveals nothing about a total.
         self.daily_limits = Some(policy.compute_daily_limits_digest());
         self.approvals.carry_over(&PolicyDifference::default(), now.confirmed_ms);
-        self.changes.keep_leavers_rows(&policy, id.version);
+        self.changes.keep_leavers_rows(&policy, id.version, network.protocol());
         let count_leavers =
             |it: &Policy| it.eligibilities().iter().filter(|it| it.is_removed).count();
         if network.protocol().has_approval_requests

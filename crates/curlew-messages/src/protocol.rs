@@ -179,6 +179,8 @@ define_protocol_config! {
     counts_replicas: bool = false, V4 => true;
     /// A removed member receives payments up to a last date.
     has_last_dates: bool = false, V4 => true;
+    /// A new limit row for a removed member and `*` replaces its kept rows for single members.
+    replaces_leavers_pair_rows: bool = false, V5 => true;
 
     // Days and checkpoints.
 

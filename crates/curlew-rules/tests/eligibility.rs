@@ -110,3 +110,27 @@ fn member_has_daily_verdicts_exactly_on_the_dates_on_which_it_could_receive() {
         assert_eq!(Vec::from_iter(accounts.map(|(member, _)| member.0)), expected);
     }
 }
+
+#[test]
+fn row_for_a_leaver_and_any_member_replaces_its_kept_rows_in_that_direction() {
+    let (leaver, other) = (Some(LEAVER), Some(MemberId(0)));
+    let create_row = |(member, counterparty)| LimitRow {
+        member,
+        counterparty,
+        currency: EUR,
+        transaction_limit: 5,
+        daily_limit: 5,
+    };
+    let [default, incoming, outgoing] =
+        [(None, None), (other, leaver), (leaver, other)].map(create_row);
+    let policy = Policy::new(4, [default, incoming, outgoing], [], SizeClass::Two).unwrap();
+    let policy = policy.replace_members(create_policies()[1].eligibilities()).unwrap();
+    for (scope, expected) in [
+        ((None, leaver), &[outgoing][..]),
+        ((leaver, None), &[incoming]),
+        ((other, None), &[incoming, outgoing]),
+        ((None, other), &[incoming, outgoing]),
+    ] {
+        assert_eq!(policy.list_leavers_rows(&[default, create_row(scope)]), expected, "{scope:?}");
+    }
+}

@@ -49,7 +49,7 @@ impl LocalCluster {
         let may_be_new =
             !marker_file.exists() || !ledgers().any(|node| node.data_directory().exists());
         let become_ready = async {
-            require_probe(ledgers(), Probe::Readiness, "starting the ledger").await?;
+            self.require_probe(ledgers(), Probe::Readiness, "starting the ledger").await?;
             self.publish_addresses().await?;
             let connect = async || {
                 Operators::from_cluster(Self::open(&self.layout.0)?, STARTUP_TIMEOUT).await
@@ -69,7 +69,7 @@ impl LocalCluster {
                 }
                 write_file(&marker_file, "")?;
             }
-            require_probe(&self.nodes, Probe::Readiness, "starting nodes").await?;
+            self.require_probe(&self.nodes, Probe::Readiness, "starting nodes").await?;
             if !is_applied {
                 change_policy(&mut connect().await?, &update).await?;
             }
@@ -82,20 +82,21 @@ impl LocalCluster {
     /// they are still catching up, or the ledger has no quorum.
     pub async fn start_nodes(&self, nodes: &[Node]) -> anyhow::Result<Vec<Node>> {
         let become_ready = async {
-            require_probe(nodes, Probe::Health, "starting nodes").await?;
+            self.require_probe(nodes, Probe::Health, "starting nodes").await?;
             let mut timeout = Duration::ZERO;
             if self.has_ledger_quorum()? {
                 self.publish_addresses().await?;
                 timeout = CATCH_UP_TIMEOUT;
             }
-            wait_for_probe(nodes, Probe::Readiness, timeout, "catching up").await
+            self.wait_for_probe(nodes, Probe::Readiness, timeout, "catching up").await
         };
         self.supervise_start(nodes, become_ready).await
     }
 
     /// Starts those of `nodes` that are stopped, and does not wait for their readiness.
     pub async fn spawn_nodes(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        self.supervise_start(nodes, require_probe(nodes, Probe::Health, "starting nodes")).await
+        self.supervise_start(nodes, self.require_probe(nodes, Probe::Health, "starting nodes"))
+            .await
     }
 
     /// States that the disks of `nodes` are lost, so that they may start without their data. It
@@ -134,9 +135,9 @@ impl LocalCluster {
         let output = loop {
             tokio::select! {
                 result = &mut become_ready => break result?,
-                error = wait_for_exit(&started.0) => return Err(error),
+                error = self.wait_for_exit(&started.0) => return Err(error),
                 // A process that was just killed holds its pid file until the kernel has ended it.
-                _ = wait_for_exit(&skipped) => {}
+                _ = self.wait_for_exit(&skipped) => {}
             }
             let _lock = lock_cluster(&self.layout).await?;
             skipped = self.spawn_stopped_nodes(&skipped, &mut started)?;
@@ -184,67 +185,79 @@ impl LocalCluster {
         }
         Ok(())
     }
-}
 
-/// Waits until all of `nodes` pass `probe`, and fails after [`STARTUP_TIMEOUT`].
-async fn require_probe<'a>(
-    nodes: impl IntoIterator<Item = &'a Node>,
-    probe: Probe,
-    message: &'static str,
-) -> anyhow::Result<()> {
-    let remaining = wait_for_probe(nodes, probe, STARTUP_TIMEOUT, message).await?;
-    let Some(first) = remaining.first() else { return Ok(()) };
-    let reason = monitoring::check_probe(first.read_monitoring_address()?, probe).await.err();
-    bail!(
-        "{} nodes are not ready after {STARTUP_TIMEOUT:?}; {}: {:#}\n{}",
-        remaining.len(),
-        first.name,
-        reason.unwrap_or(anyhow!("it became ready after the timeout")),
-        format_log_excerpt(first)
-    )
-}
+    /// Waits until all of `nodes` pass `probe`, and fails after [`STARTUP_TIMEOUT`].
+    async fn require_probe<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a Node>,
+        probe: Probe,
+        message: &'static str,
+    ) -> anyhow::Result<()> {
+        let remaining = self.wait_for_probe(nodes, probe, STARTUP_TIMEOUT, message).await?;
+        let Some(first) = remaining.first() else { return Ok(()) };
+        let reason = monitoring::check_probe(first.read_monitoring_address()?, probe).await.err();
+        bail!(
+            "{} nodes are not ready after {STARTUP_TIMEOUT:?}; {}: {:#}\n{}",
+            remaining.len(),
+            first.name,
+            reason.unwrap_or(anyhow!("it became ready after the timeout")),
+            format_log_excerpt(first)
+        )
+    }
 
-/// Waits until all of `nodes` pass `probe`, and returns those that have not after `timeout`.
-async fn wait_for_probe<'a>(
-    nodes: impl IntoIterator<Item = &'a Node>,
-    probe: Probe,
-    timeout: Duration,
-    message: &'static str,
-) -> anyhow::Result<Vec<Node>> {
-    let nodes: Vec<&Node> = nodes.into_iter().collect();
-    let bar = progress::create_bar(message, nodes.len() as u64);
-    let deadline = Instant::now() + timeout;
-    // Spreads the probes of a large cluster, which compete with the nodes for CPU.
-    let interval = POLL_INTERVAL * (1 + nodes.len() as u32 / 50);
-    let results = join_all(nodes.into_iter().map(async |node| {
-        let address = node.read_monitoring_address()?;
-        while monitoring::check_probe(address, probe).await.is_err() {
-            if Instant::now() >= deadline {
-                return Ok(Some(node.clone()));
+    /// Waits until all of `nodes` pass `probe`, and returns those that have not after `timeout`.
+    async fn wait_for_probe<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a Node>,
+        probe: Probe,
+        timeout: Duration,
+        message: &'static str,
+    ) -> anyhow::Result<Vec<Node>> {
+        let nodes: Vec<&Node> = nodes.into_iter().collect();
+        let bar = progress::create_bar(message, nodes.len() as u64);
+        let deadline = Instant::now() + timeout;
+        // Spreads the probes of a large cluster, which compete with the nodes for CPU.
+        let interval = POLL_INTERVAL * (1 + nodes.len() as u32 / 50);
+        let results = join_all(nodes.into_iter().map(async |node| {
+            let address = node.read_monitoring_address()?;
+            while monitoring::check_probe(address, probe).await.is_err() && !self.has_retired(node)
+            {
+                if Instant::now() >= deadline {
+                    return Ok(Some(node.clone()));
+                }
+                tokio::time::sleep(interval).await;
             }
-            tokio::time::sleep(interval).await;
-        }
-        bar.inc(1);
-        Ok(None)
-    }));
-    results.await.into_iter().filter_map(Result::transpose).collect()
-}
+            bar.inc(1);
+            Ok(None)
+        }));
+        results.await.into_iter().filter_map(Result::transpose).collect()
+    }
 
-/// Returns an error with the end of its log when one of `nodes` exits.
-async fn wait_for_exit(nodes: &[Node]) -> anyhow::Error {
-    loop {
-        tokio::time::sleep(2 * POLL_INTERVAL).await;
-        match filter_stopped_nodes(nodes).map(|stopped| stopped.into_iter().next()) {
-            Ok(None) => {}
-            Ok(Some(node)) => {
-                return anyhow!(
-                    "{} exited during start-up\n{}",
-                    node.name,
-                    format_log_excerpt(&node)
-                );
+    /// Returns an error with the end of its log when one of `nodes` exits, other than by retiring.
+    async fn wait_for_exit(&self, nodes: &[Node]) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(2 * POLL_INTERVAL).await;
+            match filter_stopped_nodes(nodes)
+                .map(|stopped| stopped.into_iter().find(|it| !self.has_retired(it)))
+            {
+                Ok(None) => {}
+                Ok(Some(node)) => {
+                    return anyhow!(
+                        "{} exited during start-up\n{}",
+                        node.name,
+                        format_log_excerpt(&node)
+                    );
+                }
+                Err(error) => return error,
             }
-            Err(error) => return error,
         }
+    }
+
+    /// Whether `node` has exited because the roster has retired it since this cluster was opened.
+    fn has_retired(&self, node: &Node) -> bool {
+        filter_stopped_nodes(std::slice::from_ref(node)).is_ok_and(|it| !it.is_empty())
+            && Self::open(&self.layout.0)
+                .is_ok_and(|it| it.nodes.iter().all(|it| it.name != node.name))
     }
 }
 

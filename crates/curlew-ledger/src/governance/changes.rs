@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_messages::ProtocolConfig;
 use curlew_messages::entry::PolicyProposal;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::{
@@ -83,12 +84,21 @@ impl Changes {
 
     /// Adds the rows of removed members in `policy`, which is in force as `version`, to pending limits.
     /// The commands of the remaining firms add them too.
-    pub(super) fn keep_leavers_rows(&mut self, policy: &Policy, version: u64) {
+    pub(super) fn keep_leavers_rows(
+        &mut self,
+        policy: &Policy,
+        version: u64,
+        protocol: &ProtocolConfig,
+    ) {
+        let list_rows = match protocol.replaces_leavers_pair_rows {
+            true => Policy::list_leavers_rows,
+            false => Policy::list_leavers_rows_of_other_scopes,
+        };
         let mut digests = BTreeMap::new();
         for ((part, digest), pending) in std::mem::take(&mut self.pending_parts) {
             let extended = pending.limits.as_ref().and_then(|content| {
                 let limits = Policy::decode(content).ok()?;
-                let rows = [limits.limit_rows(), &policy.list_leavers_rows(limits.limit_rows())];
+                let rows = [limits.limit_rows(), &list_rows(policy, limits.limit_rows())];
                 Policy::new(policy.member_count(), rows.concat(), [], SizeClass::Two).ok()
             });
             let Some(extended) = extended else {

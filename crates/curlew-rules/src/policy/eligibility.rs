@@ -57,18 +57,36 @@ impl Policy {
     }
 
     /// Returns the limit rows that name a removed member and that `new_rows` do not replace. Its open
-    /// dates and the re-audits of its payments still read them.
+    /// dates and the re-audits of its payments still read them. A new row for the member and `*` also replaces
+    /// the rows that would precede it.
     pub fn list_leavers_rows(&self, new_rows: &[LimitRow]) -> Vec<LimitRow> {
-        let is_removed = |member: MemberId| self.eligibilities[usize::from(member.0)].is_removed;
+        let scopes: BTreeSet<_> = new_rows.iter().map(LimitRow::scope).collect();
+        let mut rows = self.list_leavers_rows_of_other_scopes(new_rows);
+        rows.retain(|&LimitRow { member, counterparty, currency, .. }| {
+            let is_replaced = |leaver: Option<MemberId>, scope| {
+                leaver.is_some_and(|it| self.is_removed(it)) && scopes.contains(&scope)
+            };
+            !is_replaced(member, (currency, member, None))
+                && !is_replaced(counterparty, (currency, None, counterparty))
+        });
+        rows
+    }
+
+    /// Like [`Self::list_leavers_rows`] before protocol version 5, where only an equal scope replaces a row.
+    pub fn list_leavers_rows_of_other_scopes(&self, new_rows: &[LimitRow]) -> Vec<LimitRow> {
         let scopes: BTreeSet<_> = new_rows.iter().map(LimitRow::scope).collect();
         let currencies: BTreeSet<_> = new_rows.iter().map(|row| row.currency).collect();
         // A row in a currency that the new limits drop would keep that currency open to payments.
         let is_kept = |row: &LimitRow| {
-            [row.member, row.counterparty].into_iter().flatten().any(is_removed)
+            [row.member, row.counterparty].into_iter().flatten().any(|it| self.is_removed(it))
                 && currencies.contains(&row.currency)
                 && !scopes.contains(&row.scope())
         };
         self.limit_rows.iter().copied().filter(is_kept).collect()
+    }
+
+    fn is_removed(&self, member: MemberId) -> bool {
+        self.eligibilities[usize::from(member.0)].is_removed
     }
 
     /// Checks that both members of `payment` are eligible on its settlement date. A part of a

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
-use curlew_crypto::Keystore;
+use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::genesis::{Genesis, Parameters};
 use curlew_messages::roster::{MIN_DEPLOYMENT_FIRM_COUNT, RosterError, check_name};
 use curlew_node::config::load_genesis;
@@ -166,14 +166,29 @@ pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow:
         }
         InitCommand::Certificate { directory, tls_names } => {
             let files = ["tls.crt", "tls.key"].map(|name| directory.join(name));
-            ensure_absent(&files)?;
+            // The key comes last, so an interrupted run leaves only a certificate that nobody can use.
+            ensure_absent(&files[1..])?;
             let (certificate, key) = curlew_http::generate_tls_identity(tls_names)?;
-            write_secret_file(&files[1], &key)?;
             write_file(&files[0], &certificate)?;
+            write_secret_file(&files[1], &key)?;
             print_notice!("Add {} to each client's ca_certificate_file.", files[0].display());
             Ok(())
         }
         InitCommand::Key { file, ledger } => {
+            // An interrupted run may not have printed the keys. A repetition fails, since the file can also hold a key in use.
+            if let Ok(existing) = SoftwareKeystore::open(&file) {
+                let consensus_key = curlew_node::derive_consensus_key(&existing);
+                let suffix = if ledger {
+                    format!(" and the consensus key {consensus_key}")
+                } else {
+                    String::new()
+                };
+                bail!(
+                    "{} exists, with the public key {}{suffix}",
+                    file.display(),
+                    existing.public_key()
+                );
+            }
             let keystore = create_key_file(&file)?;
             let consensus_key = ledger.then(|| curlew_node::derive_consensus_key(&keystore));
             if let Some(format) = output {

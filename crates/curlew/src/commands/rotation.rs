@@ -1,6 +1,6 @@
 //! `curlew gateway rotate-key` and `curlew firm rotate-operator-key`.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_crypto::{Keystore, PublicKey};
 use curlew_messages::roster::RosterChange;
@@ -39,8 +39,10 @@ pub struct RotationArguments {
     operators: OperatorArguments,
 }
 
-pub fn parse_public_key(text: &str) -> Result<PublicKey, serde_json::Error> {
-    serde_json::from_value(text.into())
+pub fn parse_public_key(text: &str) -> anyhow::Result<PublicKey> {
+    let key: PublicKey = serde_json::from_value(text.into())?;
+    ensure!(key.is_valid() && !key.is_weak(), "it is no public key that `curlew init key` prints");
+    Ok(key)
 }
 
 pub async fn run_gateway_rotation(

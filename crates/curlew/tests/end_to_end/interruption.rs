@@ -183,3 +183,45 @@ fn repeated_init_removes_the_secrets_that_killed_runs_were_writing() {
     workspace.run_offline(arguments).expect_success();
     assert_eq!(list_paths(), expected);
 }
+
+#[test]
+fn interrupted_certificate_is_created_again_and_an_existing_key_is_named() {
+    let workspace = Workspace::create();
+    let arguments = "init certificate --directory tls --tls-name gateway.example";
+    workspace.run_offline(arguments).expect_success();
+    workspace.run_offline(arguments).expect_error(&["tls.key exists"]);
+    // A run writes this file last.
+    std::fs::remove_file(workspace.get_path("tls/tls.key")).unwrap();
+    workspace.run_offline(arguments).expect_success();
+
+    let keys = workspace.run_offline("init key next.key --ledger").expect_success();
+    workspace.run_offline("init key next.key --ledger").expect_error(&Vec::from_iter(keys.lines()));
+}
+
+#[test]
+fn leaver_that_retires_during_the_start_of_its_cluster_fails_no_start() {
+    let cluster = TestCluster::start(2);
+    submit_payments(&cluster, 1);
+    // The ledger waits for the report of the stopped leaver.
+    cluster.run_command("cluster stop f01-a1").expect_success();
+    cluster.run_command("auditor remove f01-a1").expect_success();
+    wait_until("the drain finishes", || {
+        let status = cluster.run_command("status").expect_json();
+        status["campaigns"].as_array()?.iter().all(|it| it["finished"] == true).then_some(())
+    });
+    cluster.run_command("cluster down").expect_success();
+
+    let (local_cluster, version) = (cluster.open_cluster(), get_roster_version(&cluster));
+    let [leaver, gateway] =
+        ["f01-a1", "m02"].map(|it| local_cluster.get_node(it).unwrap().pid_file());
+    let mut command = cluster.build_cluster_command("cluster up");
+    let mut process = BackgroundProcess::spawn(&mut command, &cluster.get_path("up.out"));
+    wait_until("the gateway starts", || gateway.read_pid().unwrap());
+    gateway.send_signal(Signal::STOP).unwrap();
+    wait_until("the leaver retires", || {
+        (get_roster_version(&cluster) > version && leaver.read_pid().unwrap().is_none())
+            .then_some(())
+    });
+    gateway.send_signal(Signal::CONT).unwrap();
+    assert!(process.0.wait().unwrap().success());
+}

@@ -118,3 +118,16 @@ fn output_format_is_honoured_or_rejected() {
         assert_eq!(workspace.run_offline(command).exit_code, Some(2), "{command}");
     }
 }
+
+#[test]
+fn rotation_refuses_bytes_that_are_no_point_or_a_point_of_small_order() {
+    let workspace = Workspace::create();
+    for key in ["00".repeat(32), format!("01{}", "00".repeat(31)), format!("02{}", "00".repeat(31))]
+    {
+        for command in ["gateway rotate-key m01", "firm rotate-operator-key f01"] {
+            let execution = workspace
+                .run_offline(&format!("{command} --public-key {key} --config absent.toml"));
+            assert!(execution.stderr.contains("it is no public key"), "{}", execution.stderr);
+        }
+    }
+}
