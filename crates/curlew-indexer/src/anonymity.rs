@@ -37,13 +37,15 @@ pub fn list_batches(index: &Index, positions: Range<u64>) -> io::Result<Vec<Batc
 }
 
 /// Returns the anonymity set of `position`, which is the unit of every request for signatures. `batches`
-/// are those of its anonymity range. The payments of `member` hide nothing, so the set has none.
+/// are those of its anonymity range. Ledger nodes know which requests are for the payments of `member`, the
+/// requester, so a set has only such payments or only others.
 ///
 /// A payment without a verdict has no signatures to request, so it hides nothing either. It still counts
 /// for the ranks at which a set can end, so that its verdict does not shift the later sets.
 pub fn select_anonymity_set(batches: &[BatchRecord], member: MemberId, position: u64) -> Vec<u64> {
-    let foreign = batches.iter().filter(|batch| batch.member != member);
-    let candidates = Vec::from_iter(foreign.flat_map(|batch| {
+    let is_own = batches.iter().any(|it| it.member == member && it.positions().contains(&position));
+    let batches = batches.iter().filter(|batch| (batch.member == member) == is_own);
+    let candidates = Vec::from_iter(batches.flat_map(|batch| {
         let may_be_accepted = |index| !batch.is_closed || batch.accepted.contains(index);
         let indices = (0..batch.size)
             .filter(move |&it| may_be_accepted(it) && !batch.statements.contains(it));

@@ -123,6 +123,21 @@ impl SetFetcher {
         position: u64,
         verify: impl Fn(Vec<Message<'_>>) -> Option<T>,
     ) -> Option<T> {
+        self.fetch_selected_parts(
+            requests,
+            |index| requests[index].covers_position(position),
+            verify,
+        )
+        .await
+    }
+
+    /// Like [`Self::fetch_parts`], for the replies whose index in `requests` `is_selected`.
+    pub async fn fetch_selected_parts<T>(
+        &self,
+        requests: &[PartRequest],
+        is_selected: impl Fn(usize) -> bool,
+        verify: impl Fn(Vec<Message<'_>>) -> Option<T>,
+    ) -> Option<T> {
         let hash_request =
             |it: &PartRequest| codec::hash("gateway/part-request", &it.to_message(0));
         let keys = Vec::from_iter(requests.iter().map(hash_request));
@@ -147,8 +162,7 @@ impl SetFetcher {
                 }
             }
             if frames.len() == requests.len() || remaining_count == 0 {
-                let selected =
-                    frames.iter().filter(|&(&it, _)| requests[it].covers_position(position));
+                let selected = frames.iter().filter(|&(&index, _)| is_selected(index));
                 let verified =
                     verify(selected.filter_map(|(_, it)| codec::decode(it).ok()).collect());
                 if verified.is_some() {

@@ -95,6 +95,11 @@ impl BatchEvidence {
         }
     }
 
+    /// Returns the leaf of each transaction, if the blocks include the one that ordered the batch.
+    pub fn list_leaves(&self) -> Vec<Digest> {
+        self.rows.iter().map(|&(terms, commitment)| hash_leaf(terms, commitment)).collect()
+    }
+
     /// Returns the parts of transaction `index` of the batch that starts at position `batch`.
     pub fn select_transaction(self, batch: u64, index: usize) -> Evidence {
         let Self { events, rows, mut votes } = self;

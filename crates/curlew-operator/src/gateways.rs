@@ -29,6 +29,8 @@ pub struct Gateways<C> {
     are_members_incomplete: bool,
     /// Indexed by member.
     clients: Vec<Option<Client>>,
+    /// Whether `members` has only those of the client configurations.
+    has_only_own_members: bool,
     /// The removed members of a local cluster, whose gateways can stop at any time.
     leavers: Vec<String>,
     cluster: Option<C>,
@@ -57,6 +59,7 @@ impl<C: Cluster> Gateways<C> {
         Ok(Self {
             members,
             are_members_incomplete: false,
+            has_only_own_members: false,
             clients,
             leavers,
             cluster: Some(cluster),
@@ -74,6 +77,7 @@ impl<C: Cluster> Gateways<C> {
             clients: vec![None; members.member_count()],
             members,
             are_members_incomplete: list.incomplete,
+            has_only_own_members: false,
             leavers: Vec::new(),
             cluster: None,
         };
@@ -92,6 +96,7 @@ impl<C: Cluster> Gateways<C> {
         Ok(Self {
             members: MemberDirectory::new(clients.iter().map(Client::get_member))?,
             are_members_incomplete: false,
+            has_only_own_members: true,
             clients: clients.into_iter().map(Some).collect(),
             leavers: Vec::new(),
             cluster: None,
@@ -144,7 +149,10 @@ impl<C: Cluster> Gateways<C> {
         if member.is_none() {
             self.check_members().with_context(|| format!("cannot find the member {name:?}"))?;
         }
-        member.with_context(|| format!("{name:?} is not a member of the network"))
+        member.with_context(|| match self.has_only_own_members {
+            true => format!("the configuration has no credentials for {name}"),
+            false => format!("{name:?} is not a member of the network"),
+        })
     }
 
     /// Returns the member of the only client configuration, or `None` on a local cluster.
@@ -172,7 +180,11 @@ impl<C: Cluster> Gateways<C> {
     /// Returns the gateway that has applied the most blocks, so that a read reflects what any
     /// gateway has reported before. A tie goes to the last member, the least busy one in a bench.
     pub async fn select_reader(&self) -> anyhow::Result<Client> {
-        self.select_reader_within(Duration::ZERO).await
+        // A status waits for the gateway's periodic query, and a sole client leaves no choice.
+        match self.get_only_member() {
+            Some(member) => self.get_client(member).cloned(),
+            None => self.select_reader_within(Duration::ZERO).await,
+        }
     }
 
     /// Like [`Self::select_reader`], for a read about the present: it first waits for a current gateway.

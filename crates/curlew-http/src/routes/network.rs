@@ -1,4 +1,6 @@
 //! The policy, membership and state of the network.
+//!
+//! Clients read these before requests that must stay hidden, so they wait for the periodic query.
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
@@ -21,7 +23,7 @@ use crate::{BackendError, GatewayBackend, RecencyQuery};
 pub(crate) async fn get_policy_summary<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Result<Json<PolicySummary>, ApiError> {
-    gateway.open_view(RecencyQuery::Immediate).await.require_complete()?;
+    gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
     Ok(Json(PolicySummary::new(version, &policy)))
 }
@@ -35,7 +37,7 @@ pub(crate) async fn get_policy_summary<B: GatewayBackend>(
 pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Result<impl IntoResponse, ApiError> {
-    gateway.open_view(RecencyQuery::Immediate).await.require_complete()?;
+    gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
     let encoding =
         (tokio::task::spawn_blocking(move || policy.encode()).await).map_err(BackendError::from)?;
@@ -59,7 +61,7 @@ pub(crate) async fn list_members<B: GatewayBackend>(
     query: QueryResult<MemberQuery>,
 ) -> Result<(View, Json<MemberList>), ApiError> {
     let Query(MemberQuery { allow_incomplete }) = query?;
-    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let view = gateway.open_view(RecencyQuery::Periodic).await;
     if !allow_incomplete {
         view.require_complete()?;
     }
@@ -84,7 +86,7 @@ pub(crate) async fn get_genesis<B: GatewayBackend>(
 pub(crate) async fn get_status<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Result<(View, Json<Status>), ApiError> {
-    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let view = gateway.open_view(RecencyQuery::Periodic).await;
     let mut status = gateway.await_backend(gateway.backend.get_status()).await?;
     status.incomplete = view.is_incomplete();
     Ok((view, Json(status)))

@@ -1,6 +1,8 @@
 //! Creates the advices of the member's own payments.
+//!
+//! A member requests them by receiver, so ledger nodes are asked only for whole anonymity sets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +11,11 @@ use curlew_crypto::merkle::MerkleTree;
 use curlew_gateway::TaggedPayment;
 use curlew_http::{AdviceProof, BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
+use curlew_ledger_client::PartRequest;
+use curlew_messages::IndexSet;
 use curlew_messages::certificate::advice::AdvisedTransaction;
+use curlew_messages::message::Message;
+use curlew_messages::segment::Floor;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -18,10 +24,13 @@ use super::backend::{Backend, create_unavailable_error, run_blocking};
 use super::certificates::{RECORDING_TIMEOUT, get_certificate};
 use super::index_wait::IndexWait;
 
-/// The most blocks or certificates that one request fetches at once.
+/// The most batches or certificates that one request works on at once.
 const FETCH_CONCURRENCY: usize = 4;
 /// A request starts no further certificate after this long, so that it ends within the API's timeout.
 const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The leaves of a batch, and their verified tree.
+type BatchTree = (Vec<Digest>, MerkleTree);
 
 /// A payment of the request that has its verdicts.
 struct AuditedPayment {
@@ -46,23 +55,26 @@ pub(super) async fn create_advices(
         wait_for_recordings(backend, batches.keys().copied().collect()).await?;
     }
     let floor = backend.read_index(Index::get_coverage).await?.get_floor();
-    let (mut results, mut by_height, mut certified) =
-        (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let (mut results, mut compact, mut certified) = (Vec::new(), Vec::new(), Vec::new());
     for (index, (tagged, row)) in payments.into_iter().zip(rows).enumerate() {
         match row.and_then(|row| {
             Ok(AuditedPayment { index, tagged, row, batch: batches[&row.position].clone()?.0 })
         }) {
-            Ok(payment) if is_compact && payment.batch.has_evidence_blocks(floor) => {
-                by_height.entry(payment.batch.heights[0]).or_default().push(payment);
-            }
+            Ok(payment) if is_compact && has_leaves(&payment.batch, floor) => compact.push(payment),
             Ok(payment) => certified.push(payment),
             Err(error) => results.push((index, Err(error))),
         }
     }
-    let blocks =
-        Vec::from_iter(by_height.into_values().map(|it| create_compact_proofs(backend, it)));
-    let blocks: Vec<_> = stream::iter(blocks).buffered(FETCH_CONCURRENCY).try_collect().await?;
-    for (payment, proof) in blocks.into_iter().flatten() {
+    let mut trees = fetch_trees(backend, &compact, floor).await?.unwrap_or_default();
+    let mut by_batch = BTreeMap::<_, Vec<_>>::new();
+    compact
+        .into_iter()
+        .for_each(|it| by_batch.entry(it.batch.first_position).or_default().push(it));
+    let by_batch = Vec::from_iter(by_batch.into_iter().map(|(first_position, payments)| {
+        create_compact_proofs(backend, trees.remove(&first_position), payments)
+    }));
+    let by_batch: Vec<_> = stream::iter(by_batch).buffered(FETCH_CONCURRENCY).try_collect().await?;
+    for (payment, proof) in by_batch.into_iter().flatten() {
         match proof {
             Some(proof) => results.push((payment.index, Ok(proof))),
             None => certified.push(payment),
@@ -154,28 +166,74 @@ fn explain_conflict(backend: &Backend, payment: &TaggedPayment, row: &PaymentRow
     }
 }
 
-/// Returns the `payments` of one block with their proofs. It has none if no ledger node has the block,
-/// or if a payment is of release 0.1.0.
+/// Whether ledger nodes have the leaves of `batch`, and the index has their root.
+fn has_leaves(batch: &BatchRecord, floor: Floor) -> bool {
+    batch.has_evidence_blocks(floor) && batch.commitment_root.is_some()
+}
+
+/// Returns the leaves and the tree of each batch of `payments` by its first position, unless no ledger node
+/// supplies them. It requests every batch of their anonymity sets.
+async fn fetch_trees(
+    backend: &Backend,
+    payments: &[AuditedPayment],
+    floor: Floor,
+) -> Result<Option<BTreeMap<u64, BatchTree>>, BackendError> {
+    if payments.is_empty() {
+        return Ok(None);
+    }
+    let (mut heights, mut set) = (BTreeMap::new(), Vec::new());
+    for position in BTreeSet::from_iter(payments.iter().map(|it| it.row.position)) {
+        if set.binary_search(&position).is_ok() {
+            continue;
+        }
+        let batches;
+        (set, batches) = backend.read_anonymity_set(position).await?;
+        let is_in_set = |batch: &&BatchRecord| {
+            let index = set.partition_point(|&it| it < batch.first_position);
+            set.get(index).is_some_and(|it| batch.positions().contains(it))
+        };
+        let batches = batches.iter().filter(is_in_set).filter(|it| has_leaves(it, floor));
+        heights.extend(batches.map(|batch| (batch.first_position, batch.heights[0])));
+    }
+    let roots = BTreeMap::from_iter(
+        payments.iter().map(|it| (it.batch.first_position, it.batch.commitment_root)),
+    );
+    let is_needed = Vec::from_iter(heights.keys().map(|batch| roots.contains_key(batch)));
+    // Every reply has all leaves of the batch.
+    let create_request =
+        |(batch, height)| PartRequest::BatchEvidence(batch, IndexSet::from_iter([0]), vec![height]);
+    let requests = Vec::from_iter(heights.into_iter().map(create_request));
+    let verify = |replies: Vec<Message<'_>>| {
+        let build_tree = |(reply, (&batch, &root))| {
+            let Message::BatchEvidence { evidence, .. } = reply else { return None };
+            let leaves = evidence?.list_leaves();
+            let tree = MerkleTree::new(leaves.clone());
+            (Some(tree.root()) == root).then_some((batch, (leaves, tree)))
+        };
+        let trees =
+            replies.into_iter().zip(&roots).map(build_tree).collect::<Option<BTreeMap<_, _>>>();
+        trees.filter(|trees| trees.len() == roots.len())
+    };
+    Ok(backend
+        .segments
+        .sets
+        .fetch_selected_parts(&requests, |index| is_needed[index], verify)
+        .await)
+}
+
+/// Returns the `payments` of one batch with their proofs. It has none without the batch's `tree`, or if a
+/// payment is of release 0.1.0.
 async fn create_compact_proofs(
     backend: &Backend,
+    tree: Option<BatchTree>,
     payments: Vec<AuditedPayment>,
 ) -> Result<Vec<(AuditedPayment, Option<AdviceProof>)>, BackendError> {
-    let first_position = payments.iter().map(|it| it.batch.first_position).min().unwrap_or(0);
-    let (height, policy_version) = (payments[0].batch.heights[0], payments[0].batch.policy_version);
-    let policy = backend.policies.load_policy(policy_version).await?;
-    let verifier = Arc::new(backend.get_beacon_verifier().await?);
-    let leaves =
-        backend.ledger.fetch_leaves(verifier, first_position, &[height]).await.unwrap_or_default();
-    let (network, keys, mut trees) =
-        (backend.identity.network.clone(), backend.keys.clone(), BTreeMap::new());
-    let mut create_proof = move |AuditedPayment { tagged, row, batch, .. }: &AuditedPayment| {
-        let offset = (batch.first_position - first_position) as usize;
-        let (leaves, index) = (
-            leaves.get(offset..offset + batch.size)?,
-            (row.position - batch.first_position) as usize,
-        );
+    let policy = backend.policies.load_policy(payments[0].batch.policy_version).await?;
+    let (network, keys) = (backend.identity.network.clone(), backend.keys.clone());
+    let create_proof = move |AuditedPayment { tagged, row, batch, .. }: &AuditedPayment| {
+        let ((leaves, tree), index) =
+            (tree.as_ref()?, (row.position - batch.first_position) as usize);
         let opening = tagged.open_leaf(&network, &keys, &policy, row, leaves[index])?;
-        let tree = trees.entry(offset).or_insert_with(|| MerkleTree::new(leaves.to_vec()));
         let digests = [leaves[index]].into_iter().chain(tree.prove([index]));
         let inclusion = digests.flat_map(|Digest(bytes)| bytes).collect();
         Some(AdviceProof {
@@ -186,7 +244,7 @@ async fn create_compact_proofs(
         })
     };
     run_blocking(move || {
-        let proofs = Vec::from_iter(payments.iter().map(&mut create_proof));
+        let proofs = Vec::from_iter(payments.iter().map(create_proof));
         Ok(payments.into_iter().zip(proofs).collect())
     })
     .await

@@ -114,21 +114,9 @@ async fn assemble_certificate(
         if is_unrecorded && wait.wait_for_change().await {
             continue;
         }
-        let network = backend.driver.get_network();
-        let assembler = assembler.with_network(network.clone());
+        let assembler = assembler.with_network(backend.driver.get_network());
         let floor = backend.read_index(Index::get_coverage).await?.get_floor();
-        let fetch = async {
-            if batch.member != backend.member {
-                return fetch_foreign_certificate(backend, &assembler, (&batch, position), floor)
-                    .await;
-            }
-            let beacon_key = assembler.beacon_key();
-            let assemble = |evidence| assembler.assemble_with(&batch, evidence);
-            backend
-                .ledger
-                .fetch_certificate(&network, beacon_key, (&batch, position), floor, assemble)
-                .await
-        };
+        let fetch = fetch_certificate(backend, &assembler, (&batch, position), floor);
         return assembler.assemble_or_fetch(&batch, fetch).await.map_err(|error| match error {
             AssemblyError::WrittenOff => BackendError::WrittenOff,
             AssemblyError::VerdictPending => BackendError::VerdictPending,
@@ -139,8 +127,9 @@ async fn assemble_certificate(
     }
 }
 
-/// Returns the certificate of another member's payment, from the parts of its whole anonymity set.
-async fn fetch_foreign_certificate(
+/// Returns the certificate of `position`, from the parts of its whole anonymity set. The requests for own
+/// payments would otherwise show which of them have one receiver.
+async fn fetch_certificate(
     backend: &Backend,
     assembler: &CertificateAssembler,
     (batch, position): (&BatchRecord, u64),

@@ -23,7 +23,7 @@ pub(super) struct Segments {
     blobs: Arc<RemoteBlobs>,
     /// A read occupies a thread while it waits for ledger nodes, and submissions need the others.
     permits: Arc<Semaphore>,
-    /// For the signatures on other members' payments.
+    /// For the signatures and the commitments of payments.
     pub(super) sets: SetFetcher,
 }
 
@@ -96,11 +96,19 @@ impl Backend {
         position: u64,
     ) -> Result<(Vec<u64>, Vec<BatchRecord>), BackendError> {
         let member = self.member;
-        self.read_history(move |index, _| {
+        let read = move |index: &Index| {
             let batches = list_batches(index, get_anonymity_range(index, position)?)?;
             Ok((select_anonymity_set(&batches, member, position), batches))
-        })
-        .await
+        };
+        // The index has the member's own batches, unless it is importing them.
+        let read_own = move |index: &Index| {
+            let is_own = index.get_batch(position)?.is_some_and(|it| it.member == member);
+            is_own.then(|| read(index)).transpose()
+        };
+        match self.read_index(read_own).await? {
+            Some(own_set) => Ok(own_set),
+            None => self.read_history(move |index, _| read(index)).await,
+        }
     }
 
     /// Counts holders from the certified counts or, if no ledger node supplies those, by a scan.

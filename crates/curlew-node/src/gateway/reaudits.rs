@@ -6,7 +6,7 @@ use curlew_api::{
     MAX_PAGE_LENGTH, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
     ReauditVerdict,
 };
-use curlew_http::BackendError;
+use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::anonymity::{RANGE_LENGTH, get_anonymity_range, list_batches};
 use curlew_indexer::index::Index;
 use curlew_indexer::job_summaries::summarize_reaudit;
@@ -35,19 +35,20 @@ pub(super) async fn list_verdicts(
         prefetch_recordings(index, rule, policy_version, from)?;
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
-    let ((verdicts, next), incomplete) = match backend.read_current(read).await {
-        Ok(None) => return Ok(None),
-        Ok(Some(page)) => (page, false),
-        // A recorded verdict is final, so only the end of the listing needs a recent block.
-        Err(cause) => {
-            let member_count = backend.driver.get_network().member_count();
-            let page = backend.read_prefix(read).await?.flatten().filter(|(verdicts, _)| {
-                let last_member = verdicts.iter().map(|it| usize::from(it.member.0)).max();
-                last_member.is_some_and(|index| index < member_count)
-            });
-            (page.ok_or(cause)?, true)
-        }
-    };
+    let ((verdicts, next), incomplete) =
+        match backend.read_after_query(RecencyQuery::Immediate, read).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(page)) => (page, false),
+            // A recorded verdict is final, so only the end of the listing needs a recent block.
+            Err(cause) => {
+                let member_count = backend.driver.get_network().member_count();
+                let page = backend.read_prefix(read).await?.flatten().filter(|(verdicts, _)| {
+                    let last_member = verdicts.iter().map(|it| usize::from(it.member.0)).max();
+                    last_member.is_some_and(|index| index < member_count)
+                });
+                (page.ok_or(cause)?, true)
+            }
+        };
     let network = backend.driver.get_network();
     let encoding_start = KeyEncodingStart::from_network(&network);
     let describe =

@@ -72,12 +72,21 @@ impl Backend {
         .await
     }
 
-    /// Calls `read` with the index of all history and the roster, which have every block that is final now.
+    /// Like [`Self::read_after_query`], with a proof that sends nothing.
     pub(super) async fn read_current<T: Send + 'static>(
         &self,
         read: impl Fn(&Index, &Network) -> io::Result<T> + Send + 'static,
     ) -> Result<T, BackendError> {
-        self.prove_recency(RecencyQuery::Immediate).await?;
+        self.read_after_query(RecencyQuery::Periodic, read).await
+    }
+
+    /// Calls `read` with the index of all history and the roster, which have every block that is final now.
+    pub(super) async fn read_after_query<T: Send + 'static>(
+        &self,
+        query: RecencyQuery,
+        read: impl Fn(&Index, &Network) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, BackendError> {
+        self.prove_recency(query).await?;
         let network = self.driver.get_network();
         self.read_history(move |index, _| read(index, &network)).await
     }

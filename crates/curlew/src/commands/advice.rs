@@ -45,7 +45,7 @@ pub struct CreateArguments {
     /// Print an array with the advice of every payment that the other options select
     #[arg(long)]
     all: bool,
-    /// Only the payments to this member
+    /// Only the payments to this member. With --all, the others' advices are created too, and discarded
     #[arg(long, value_name = "NAME")]
     counterparty: Option<String>,
     /// Leave out the certificates, which is much faster; the receiver must verify within the block retention
@@ -85,13 +85,27 @@ impl CreateArguments {
     }
 
     fn selects_payment(&self, record: &PaymentRecord) -> bool {
-        let matches_name = |name: &Option<String>, actual: &str| {
-            name.as_ref().is_none_or(|it| it.eq_ignore_ascii_case(actual))
-        };
+        self.selects_id(record) && matches_name(&self.counterparty, &record.counterparty)
+    }
+
+    fn selects_id(&self, record: &PaymentRecord) -> bool {
         self.payment_id.as_ref().is_none_or(|id| *id == record.payment_id)
             && matches_name(&self.member, &record.member)
-            && matches_name(&self.counterparty, &record.counterparty)
     }
+
+    /// Whether `--all` requests the advice of `record`. Ledger nodes see what a gateway fetches for advices,
+    /// and when, so the requests must not depend on `--counterparty`.
+    fn requests_advice(&self, record: &PaymentRecord, gateways: &Gateways) -> bool {
+        let has_gateway = || {
+            let member = gateways.members().get_id(&record.member);
+            member.is_some_and(|it| gateways.get_client(it).is_ok())
+        };
+        self.selects_payment(record) || self.selects_id(record) && has_gateway()
+    }
+}
+
+fn matches_name(filter: &Option<String>, name: &str) -> bool {
+    filter.as_ref().is_none_or(|it| it.eq_ignore_ascii_case(name))
 }
 
 pub async fn run_advice_command(
@@ -153,7 +167,7 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
             stream::iter(
                 rows.into_iter()
                     .map(|row| row.1)
-                    .filter(|it| arguments.selects_payment(it))
+                    .filter(|it| arguments.requests_advice(it, &gateways))
                     .map(anyhow::Ok),
             )
         })
@@ -164,7 +178,8 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     let (mut writer, mut error_count) = (ArrayWriter::open_stdout(), 0);
     let mut positions = HashSet::new();
     while let Some(chunk) = results.try_next().await? {
-        for (PaymentRecord { payment_id, .. }, result) in chunk {
+        let selected = chunk.into_iter().filter(|it| arguments.selects_payment(&it.0));
+        for (PaymentRecord { payment_id, .. }, result) in selected {
             error_count += u64::from(result.is_err());
             match result {
                 // The receiver would report the advice of a repeated row as a replay.

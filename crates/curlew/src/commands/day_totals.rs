@@ -25,8 +25,8 @@ pub struct TotalsArguments {
 }
 
 impl TotalsArguments {
-    async fn open_client(self) -> anyhow::Result<Client> {
-        let gateways = self.target.open_gateways().await?;
+    fn open_client(self) -> anyhow::Result<Client> {
+        let gateways = self.target.load_own_gateways()?;
         let member = match self.member {
             Some(name) => gateways.find_member(&name)?,
             None => (gateways.get_only_member())
@@ -38,7 +38,7 @@ impl TotalsArguments {
 
 pub async fn print_exposure(arguments: TotalsArguments, format: Format) -> anyhow::Result<()> {
     let date = arguments.date;
-    let day = arguments.open_client().await?.get_day_headroom(date).await?;
+    let day = arguments.open_client()?.get_day_headroom(date).await?;
     let mut writer = RowWriter::open_stdout(format, &EXPOSURE_COLUMNS)?;
     for row in &day.counterparties {
         writer.write_row(&[
@@ -61,7 +61,7 @@ pub async fn print_exposure(arguments: TotalsArguments, format: Format) -> anyho
 
 pub async fn print_totals(arguments: TotalsArguments, format: Format) -> anyhow::Result<()> {
     let date = arguments.date;
-    let day = arguments.open_client().await?.get_day_totals(date).await?;
+    let day = arguments.open_client()?.get_day_totals(date).await?;
     let mut writer = RowWriter::open_stdout(format, &TOTALS_COLUMNS)?;
     for total in &day.totals {
         writer.write_row(&[

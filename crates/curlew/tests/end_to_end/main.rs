@@ -48,6 +48,7 @@ mod receiver_traffic;
 mod refusals;
 mod repeated_files;
 mod replicas;
+mod request_traffic;
 mod returns;
 mod roster_waits;
 mod screening;

@@ -42,6 +42,17 @@ impl PlainClient {
         target: &str,
         body: Option<&Value>,
     ) -> reqwest::Result<(u16, Value)> {
+        let (status, bytes) = self.fetch_bytes(replica, target, body).await?;
+        Ok((status, serde_json::from_slice(&bytes).unwrap()))
+    }
+
+    /// Like [`Self::send_request`], for a response of any type.
+    pub async fn fetch_bytes(
+        &self,
+        replica: usize,
+        target: &str,
+        body: Option<&Value>,
+    ) -> reqwest::Result<(u16, Vec<u8>)> {
         let url = format!("{}{target}", self.urls[replica]);
         let request = match body {
             Some(body) => (self.client.post(url).header("content-type", "application/json"))
@@ -49,6 +60,6 @@ impl PlainClient {
             None => self.client.get(url),
         };
         let response = request.bearer_auth(&self.token).send().await?;
-        Ok((response.status().as_u16(), serde_json::from_slice(&response.bytes().await?).unwrap()))
+        Ok((response.status().as_u16(), response.bytes().await?.into()))
     }
 }

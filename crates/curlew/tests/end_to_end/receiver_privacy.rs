@@ -1,4 +1,4 @@
-//! What a gateway sends to ledger nodes does not depend on which other member's payment is asked about.
+//! What a gateway sends to ledger nodes does not depend on which payment of an anonymity set is asked about.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -106,6 +106,29 @@ fn compare_traffic(cluster: &TestCluster, command: &str, positions: [u64; 3]) ->
     });
     others.iter().for_each(|other| assert_eq!(*other, first, "{command}"));
     first
+}
+
+#[test]
+fn requests_for_own_advices_do_not_depend_on_their_receivers() {
+    let cluster = TestCluster::start(1);
+    // More than two anonymity sets, of which only the first has a payment to m01.
+    let create_row = |id| {
+        let receiver = if id == 3 { "m01" } else { "m03" };
+        format!("{id},m02,{receiver},D1,C1,0.01,EUR,2027-01-07")
+    };
+    cluster.write_payments("p.csv", &Vec::from_iter((0..520).map(create_row)));
+    cluster.run_command("submit p.csv --wait --rate 400").expect_success();
+    cluster.wait_for_listing(520);
+    for option in ["", "--compact"] {
+        let record = |selection| {
+            record_traffic(&cluster, &format!("advice create p.csv {option} {selection}"))
+        };
+        let [first, second] = ["--payment-id 3", "--payment-id 100"].map(record);
+        assert!(!first.positions.is_empty(), "{option}");
+        assert_eq!(first, second, "{option}");
+        let [rare, frequent] = ["--all --counterparty m01", "--all --counterparty m03"].map(record);
+        assert_eq!(rare, frequent, "{option}");
+    }
 }
 
 #[test]

@@ -232,7 +232,7 @@ impl Delivery {
 pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> anyhow::Result<()> {
     let VerifyArguments { file, idempotency_key, allow_unbound_id, target } = arguments;
     let documents = read_documents::<Box<RawValue>>(&file, "advice").await?;
-    let (gateways, is_key_new) = (target.open_gateways().await?, idempotency_key.is_none());
+    let (gateways, is_key_new) = (target.load_own_gateways()?, idempotency_key.is_none());
     let key = idempotency_key.unwrap_or_else(|| {
         // It precedes the first request, because a kill or a closed stdout can lose any later output.
         let key = format!("{:032x}", rand::random::<u128>());
