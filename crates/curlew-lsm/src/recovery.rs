@@ -15,6 +15,7 @@ use crate::footer::{
     CORRUPT_EXTENSION, Footer, RUN_EXTENSION, TEMPORARY_EXTENSION, Version, parse_end_count,
 };
 use crate::run::Run;
+use crate::write_log::is_write_log;
 use crate::writer::copy_run;
 
 /// An exclusive lock on a directory.
@@ -101,7 +102,7 @@ fn inspect_file(path: &Path) -> io::Result<Option<Content>> {
             let footer = footer.filter(|footer| path.ends_with(footer.get_file_name()));
             Some(footer.map_or(Content::Corrupt, Content::Run))
         }
-        Some(TEMPORARY_EXTENSION) => Some(Content::Temporary),
+        Some(TEMPORARY_EXTENSION) if !is_write_log(path) => Some(Content::Temporary),
         Some(CORRUPT_EXTENSION) => Some(Content::Corrupt),
         _ => None,
     })

@@ -21,6 +21,7 @@ use crate::merge::merge_entries;
 use crate::page::Pointer;
 use crate::recovery::{DirectoryLock, lock_directory, recover_runs};
 use crate::run::{Cursor, PageCache, PageWeighter, Run};
+use crate::write_log::WriteLog;
 use crate::writer::write_run;
 
 const PAGE_CACHE_BYTES: u64 = 64 << 20;
@@ -86,6 +87,8 @@ pub struct Store {
     pub(crate) is_stopping: std::sync::atomic::AtomicBool,
     /// The durable version, or the error of a failed flush. It is locked throughout a flush.
     version: Mutex<Result<Version, String>>,
+    /// That of the buffer. It is locked before `state`, so that it has the writes in their order.
+    pub(crate) write_log: Mutex<Option<WriteLog>>,
     pages: PageCache,
     /// The value or absence of a key in the runs, with the flush count at which it was read.
     prefetched: Cache<Key, (u64, Option<Bytes>)>,
@@ -121,6 +124,7 @@ impl Store {
             state_changed: Condvar::new(),
             is_stopping: false.into(),
             version: Mutex::new(Ok(version)),
+            write_log: Mutex::default(),
             pages: Cache::with_weighter(1 << 14, PAGE_CACHE_BYTES, PageWeighter),
             prefetched: Cache::with_options(prefetch_options, weighter, hasher, lifecycle),
             merge_filter: None,
@@ -221,8 +225,13 @@ impl Store {
         })
     }
 
-    /// Atomically inserts `rows` of a table, a key and a value. It performs no I/O.
+    /// Atomically inserts `rows` of a table, a key and a value. Its only I/O is an unsynced append to the
+    /// [log](Self::open_write_log).
     pub fn write(&self, rows: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
+        let (rows, mut write_log) = (Vec::from_iter(rows), self.write_log.lock());
+        if let Some(log) = write_log.as_mut().filter(|_| !rows.is_empty()) {
+            log.append_rows(&rows);
+        }
         let mut state = self.state.lock();
         for (table, key, value) in rows {
             state.buffer_bytes += key.len() + value.len();
@@ -260,14 +269,20 @@ impl Store {
     pub fn flush(&self) -> io::Result<()> {
         let mut version = self.version.lock();
         let start = version.clone().map_err(io::Error::other)?;
-        let mut state = self.state.lock();
-        if state.buffer.is_empty() {
+        if self.state.lock().buffer.is_empty() {
             return Ok(());
         }
+        let seed = self.write_log.lock().as_ref().map(WriteLog::seed);
+        let create_log = |seed| WriteLog::create(&self.directories[0], seed, start.flush_count + 1);
+        let next_log = seed.map(create_log).transpose()?;
+        let mut write_log = self.write_log.lock();
+        let mut flushed_log = std::mem::replace(&mut *write_log, next_log);
+        flushed_log.iter_mut().for_each(|log| log.append_rows(&[]));
+        let mut state = self.state.lock();
         let buffer = std::mem::take(&mut state.buffer);
         state.flushed_bytes = state.count_written_bytes();
         (state.flushing, state.buffer_bytes) = (buffer.clone(), 0);
-        drop(state);
+        drop((state, write_log));
         let entries = buffer.values().flat_map(|entries| entries.iter());
         let result = write_run(&self.directories, start, entries);
         *version = result.as_ref().map(|run| run.footer.end).map_err(io::Error::to_string);
@@ -276,7 +291,8 @@ impl Store {
         Arc::make_mut(&mut state.runs).push(Arc::new(run));
         state.flushing.clear();
         self.state_changed.notify_one();
-        Ok(())
+        drop(state);
+        flushed_log.map_or(Ok(()), WriteLog::remove_file)
     }
 
     /// Returns the value of `key` in `runs`, given that it was `known_value` at `known_flush_count`.

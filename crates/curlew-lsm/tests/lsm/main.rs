@@ -5,3 +5,4 @@ mod model;
 mod operations;
 mod pacing;
 mod removals;
+mod write_log;

@@ -1,6 +1,6 @@
 //! The gateway's index on disk.
 //!
-//! Every write includes the checkpoint, so each prefix of the store's flushes is the index of a
+//! Every write includes the checkpoint, so each prefix of the store's writes is the index of a
 //! prefix of the ledger. The store returns nothing else, and the ledger supplies the remainder.
 
 use std::io;
@@ -28,6 +28,7 @@ impl IndexStore {
             LabeledDisk.remove_file(&path)?;
         }
         remove_version_1_index(directory)?;
+        store.open_write_log()?;
         store.set_merge_thread_initializer(super::storage::lower_background_priority);
         store.set_merge_filter(MergeFilter {
             marker: (Table::Progress as u8, Coverage::KEY),

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use curlew::cluster::{Node, Role};
 use curlew_client::api::Wait;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{EXECUTABLE, Execution, TIMEOUT, TestCluster, select_columns, wait_until};
+use crate::harness::{
+    BackgroundProcess, EXECUTABLE, Execution, TIMEOUT, TestCluster, select_columns, wait_until,
+};
 
 /// Returns the content of a file after a fault, or `None` if the file is deleted.
 type Fault = fn(Vec<u8>) -> Option<Vec<u8>>;
@@ -236,4 +239,26 @@ async fn verdict_is_not_pending_again_after_a_kill() {
     assert_eq!(cluster.create_client("m01").get_payment("a").await.unwrap(), Some(expected[0]));
     cluster.run_command("cluster up").expect_success();
     assert_eq!(submit().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn verdict_that_was_served_just_before_a_kill_is_served_again_without_a_ledger_node() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["a,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    let mut nodes = cluster.open_cluster().nodes().to_vec();
+    nodes.retain(|node| node.role == Role::Ledger || node.name == "m01");
+    nodes.sort_by_key(|node| node.role == Role::Ledger);
+    let (client, payments) = (cluster.create_client("m01"), cluster.read_payments("p.csv"));
+    let expected = client.submit_payments(payments, Wait::Verdict, TIMEOUT).await.unwrap();
+    nodes.iter().for_each(|node| node.pid_file().send_signal(Signal::KILL).unwrap());
+    cluster.run_command("cluster down").expect_success();
+    let mut command = cluster.build_command("gateway run --config cluster/nodes/m01/config.toml");
+    command.stderr(fs::File::create(cluster.get_path("m01.log")).unwrap());
+    let _gateway = BackgroundProcess::spawn(&mut command, &cluster.get_path("stdout"));
+    let (client, deadline) = (cluster.create_client("m01"), Instant::now() + TIMEOUT);
+    while client.check_health().await.is_err() {
+        assert!(Instant::now() < deadline, "the gateway has not started");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(client.get_payment("a").await.unwrap(), Some(expected[0]));
 }
