@@ -271,7 +271,7 @@ impl ReplicaContext<'_> {
         if claim.get_replica() != own && claim.failed_replicas.contains(&own) {
             self.replicas.failover.handle_fencing(now_ms);
         }
-        self.replicas.reported_refusals.update_sessions(self.ledger);
+        self.replicas.reported_refusals.update_sessions(now_ms, self.ledger);
         self.abort_rounds_with(None);
         let has_moved = |shard, owner| claim.shards.contains(shard) && owner != claim.get_replica();
         self.replicas.forwarded.unassign_payments(has_moved);
@@ -286,6 +286,7 @@ impl ReplicaContext<'_> {
 
     pub(crate) fn handle_replica_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         let (config, height) = (self.replicas.config, self.ledger.height());
+        self.replicas.reported_refusals.handle_tick(now_ms, self.ledger);
         for replica in self.replicas.failover.handle_tick(height) {
             self.reset_replica(replica);
         }

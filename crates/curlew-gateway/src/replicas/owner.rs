@@ -34,6 +34,7 @@ impl ReplicaContext<'_> {
         call: Call,
     ) -> Result<Option<Result<Reply, Denial>>, GatewayError> {
         Ok(Some(match call {
+            _ if self.may_preempt_resumption(now_ms, &call)? => Err(Denial::Deferred),
             Call::Submit(payments) => {
                 let admission =
                     self.admitter().submit_payments(now_ms, unwrap_payments(payments))?;
@@ -73,6 +74,25 @@ impl ReplicaContext<'_> {
                 return Ok(None);
             }
         }))
+    }
+
+    /// Whether the answer to `call` would make a refusal final, although its coordinator may be about to resume it.
+    fn may_preempt_resumption(&self, now_ms: u64, call: &Call) -> Result<bool, GatewayError> {
+        let requests = match call {
+            _ if !self.replicas.reported_refusals.awaits_resumptions(now_ms) => return Ok(false),
+            Call::Submit(payments) => payments.iter().map(|it| (it.0.id_tag, it.0.as_of)).collect(),
+            &Call::FindPayment(id_tag) => vec![(id_tag, 0)],
+            _ => Vec::new(),
+        };
+        for (id_tag, as_of) in requests {
+            if let Some(attempt) = self.reader().find_payment(id_tag)?
+                && attempt.state.is_transient_refusal()
+                && !(attempt.is_own || attempt.is_interrupted || attempt.is_ordered_before(as_of))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the answer to `call` could be outdated if this process had been replaced without knowing it. A new

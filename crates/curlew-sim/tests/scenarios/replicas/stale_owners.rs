@@ -218,6 +218,42 @@ fn attempt_that_is_refused_after_a_handover_is_followed_by_another() {
     assert_eq!((simulation.batches().len(), count_accepted(&simulation)), (2, 1));
 }
 
+/// Looks `record` up at every process but the first every 5 ms, until a payment is accepted or 10 s have passed.
+fn poll_lookups(simulation: &mut Simulation, record: &PaymentRecord) {
+    let (id_tag, end_ms) = (tag_payment(simulation, record).id_tag, simulation.now_ms() + 10_000);
+    while count_accepted(simulation) == 0 && simulation.now_ms() < end_ms {
+        REPLICAS[1..]
+            .iter()
+            .for_each(|&it| _ = simulation.send_request(it, Request::FindPayment(id_tag)));
+        simulation.run_for(5);
+    }
+}
+
+#[test]
+fn lookups_during_a_handover_do_not_end_a_payment_after_one_attempt() {
+    for coordinator in [REPLICAS[1], REPLICAS[2]] {
+        let mut simulation = start_replicas();
+        let record = hand_over_failing_attempt(&mut simulation, coordinator);
+        deliver_all_frames(&mut simulation);
+        poll_lookups(&mut simulation, &record);
+        assert_eq!((simulation.batches().len(), count_accepted(&simulation)), (2, 1));
+    }
+}
+
+#[test]
+fn lookups_during_a_takeover_do_not_end_the_wait_for_a_resubmitted_payment() {
+    for prefix in ["a", "b", "c", "d"] {
+        let mut simulation = start_replicas();
+        let record = create_payment(&simulation, REPLICAS[0], prefix);
+        lose_new_attempt(&mut simulation, &record);
+        poll_lookups(&mut simulation, &record);
+        assert_eq!(
+            (simulation.count_interruptions(REPLICAS[1]), count_accepted(&simulation)),
+            (0, 1)
+        );
+    }
+}
+
 #[test]
 fn refusal_after_a_handover_is_final_once_a_lookup_has_shown_it() {
     // The shard goes to the other process either at once, or through the coordinator.
