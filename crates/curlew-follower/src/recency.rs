@@ -44,6 +44,8 @@ pub struct ReadBarrier {
     request_due_ms: u64,
     /// Whether the running query sends no request, and yields to one that does.
     is_passive: bool,
+    /// Whether the owner starts queries at intervals, whatever requests arrive.
+    is_periodic: bool,
 }
 
 impl ReadBarrier {
@@ -56,6 +58,17 @@ impl ReadBarrier {
     pub fn request_query(&mut self) -> u64 {
         self.requested_id = self.get_next_query_id();
         self.requested_id
+    }
+
+    /// Like [`Self::request_query`], for the owner's timer. It must be called at intervals from now on.
+    pub fn request_periodic_query(&mut self) {
+        self.is_periodic = true;
+        self.request_query();
+    }
+
+    /// Like [`Self::request_query`], but it starts none if a periodic one will follow.
+    pub fn join_periodic_query(&mut self) -> u64 {
+        if self.is_periodic { self.get_next_query_id() } else { self.request_query() }
     }
 
     /// Starts a query that sends nothing, and returns its id, unless a query runs or is requested. The caller
@@ -159,6 +172,21 @@ mod tests {
     fn advance_barrier(barrier: &mut ReadBarrier, follower: &mut Follower) -> (bool, usize) {
         let mut outbox = Outbox::default();
         (barrier.advance(1000, 7, follower, &mut outbox), outbox.take().len())
+    }
+
+    #[test]
+    fn request_that_joins_the_periodic_query_sends_nothing() {
+        let genesis = serde_json::from_str(include_str!("../../../fixtures/0.1.0/genesis.json"));
+        let network = std::sync::Arc::new(Network::new(genesis.unwrap()).unwrap());
+        let (mut barrier, follower) =
+            (ReadBarrier::default(), &mut Follower::new(network.clone(), 0, 8));
+        for query_id in 1..3 {
+            barrier.request_periodic_query();
+            assert_eq!(advance_barrier(&mut barrier, follower), (false, network.firms().count()));
+            assert_eq!(barrier.join_periodic_query(), query_id + 1);
+            network.firms().for_each(|it| barrier.handle_reply(it, query_id, 7));
+            assert_eq!(advance_barrier(&mut barrier, follower), (true, 0));
+        }
     }
 
     #[test]

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::SessionId;
 use crate::backlog::BacklogCache;
 pub use crate::batch::{BatchOrigin, BatchRecord};
+use crate::skipped_log::Unresolved;
 use crate::subjects::Subject;
 use crate::summary::Summary;
 
@@ -85,7 +86,7 @@ pub trait KeyValueStore: Send + Sync {
     /// Returns the keys from `first_key` on with their values, in ascending order.
     fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_>;
 
-    /// Inserts `rows` atomically, without I/O. A crash or corruption may lose the latest calls, but
+    /// Inserts `rows` atomically, without a sync. A power loss or corruption may lose the latest calls, but
     /// none before one that it keeps, and a read never misses a row of a call that is kept.
     fn write(&self, rows: Vec<Row>) -> io::Result<()>;
 
@@ -271,8 +272,16 @@ impl Index {
         self.get_attempt(Subject(id_tag), id_tag)
     }
 
+    /// Like [`Self::get_payment`], but it returns `None` for an unresolved subject too.
+    pub fn get_resolved_payment(&self, id_tag: Tag) -> io::Result<Option<PaymentRow>> {
+        match self.get_payment(id_tag) {
+            Err(error) if Unresolved::find_subject(&error).is_some() => Ok(None),
+            result => result,
+        }
+    }
+
     /// Returns the latest ordered attempt with `tag`, which is an id tag or a content tag of `subject`. It can fail
-    /// with [`Unresolved`](crate::skipped_log::Unresolved).
+    /// with [`Unresolved`].
     pub fn get_attempt(&self, subject: Subject, tag: Tag) -> io::Result<Option<PaymentRow>> {
         match self.get_row(Table::Payments, &tag.0)? {
             None => self.get_skipped_attempt(subject, tag),
@@ -289,7 +298,7 @@ impl Index {
             if has_skipped_log {
                 self.0.prefetch(Table::SkippedPayments, &id_tag.0)?;
             }
-            if let Some(row) = self.get_payment(id_tag)?
+            if let Some(row) = self.get_resolved_payment(id_tag)?
                 && !prefetched_positions.contains(&row.position)
                 && let Some(batch) = self.get_batch(row.position)?
             {

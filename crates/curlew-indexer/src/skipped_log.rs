@@ -1,8 +1,10 @@
 //! The part of its member's log that an empty gateway has skipped, so as to admit payments at once.
 //!
-//! A background import adds it to a table of its own. Until that ends, a lookup that misses the later rows
+//! A background import adds it to a table of its own. Until that ends, a lookup that finds no accepted attempt
 //! needs the stored result of a [query](crate::subjects) to the ledger nodes. Without one it fails with
 //! [`Unresolved`], so no caller can take a skipped payment for a new one.
+
+mod windows;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,10 +18,11 @@ use curlew_rules::{DayStatus, MemberId, SettlementDate};
 use curlew_segments::{History, Key, MemberLog, create_data_error};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::windows::WINDOW_KEY;
 use crate::backfill::complete_range;
 use crate::index::{BatchRecord, Index, PaymentRow, Row, Table};
 use crate::index_writer::{build_own_rows, load_batch};
-use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
+use crate::log_rows::{LogProgress, SessionNonces};
 use crate::subjects::Subject;
 
 /// The key of [`SkippedLog`] in [`Table::Progress`].
@@ -36,6 +39,7 @@ const ORPHAN_PREFIX: u8 = 2;
 #[derive(Serialize, Deserialize)]
 pub struct SkippedLog {
     header: SegmentHeader,
+    /// The oldest part that is imported, which is none or all unless release 0.4.0 has begun the import.
     progress: LogProgress,
 }
 
@@ -49,7 +53,8 @@ pub struct Unresolved(pub Subject);
 
 impl Unresolved {
     /// What clients are told.
-    pub const REASON: &str = "the gateway is importing its earlier payments, and too few ledger nodes have looked this one up";
+    pub const REASON: &str =
+        "the gateway is importing its earlier payments, and has not reached this one";
 
     /// Returns the subject that `error` asks for, if it is of this type.
     pub fn find_subject(error: &io::Error) -> Option<Subject> {
@@ -135,11 +140,21 @@ impl Index {
         match self.get_skipped_log()? {
             None => Ok(None),
             Some(log) if log.is_imported() => self.get_row(Table::SkippedPayments, &tag.0),
-            Some(_) => {
-                self.require_subject(subject)?;
-                self.get_row(Table::Lookups, &build_lookup_key(ROW_PREFIX, tag))
-            }
+            Some(_) => match self.get_accepted_attempt(Table::SkippedPayments, tag)? {
+                None => {
+                    self.require_subject(subject)?;
+                    self.get_row(Table::Lookups, &build_lookup_key(ROW_PREFIX, tag))
+                }
+                row => Ok(row),
+            },
         }
+    }
+
+    /// Returns the attempt with `tag` in `table` if it is accepted, and so is the last of its id.
+    fn get_accepted_attempt(&self, table: Table, tag: Tag) -> io::Result<Option<PaymentRow>> {
+        let Some(row) = self.get_row::<PaymentRow>(table, &tag.0)? else { return Ok(None) };
+        let state = self.get_batch(row.position)?.map(|batch| batch.get_state(row.position));
+        Ok(state.and_then(|it| it.get_position()).map(|_| row))
     }
 
     /// Fails unless the index has every attempt of `subject`.
@@ -169,15 +184,13 @@ impl SkippedLog {
             || ranges.into_iter().any(|(date, range)| range.start < end && is_open(date)))
     }
 
-    /// Removes from `subjects` those that need no query. An accepted attempt is the last of its id.
+    /// Removes from `subjects` those that need no query.
     pub fn retain_unresolved(index: &Index, subjects: &mut BTreeSet<Subject>) -> io::Result<()> {
         for subject in subjects.clone() {
-            let is_accepted = match index.get_row::<PaymentRow>(Table::Payments, &subject.0.0)? {
-                Some(PaymentRow { position, .. }) => (index.get_batch(position)?)
-                    .is_some_and(|batch| batch.get_state(position).get_position().is_some()),
-                None => false,
-            };
-            if is_accepted || index.has_lookup(subject)? {
+            if index.get_accepted_attempt(Table::Payments, subject.0)?.is_some()
+                || index.get_accepted_attempt(Table::SkippedPayments, subject.0)?.is_some()
+                || index.has_lookup(subject)?
+            {
                 subjects.remove(&subject);
             }
         }
@@ -242,73 +255,8 @@ impl SkippedLog {
         index.write(rows)
     }
 
-    /// Imports up to `max_chunk_count` further chunks into the index of `member`, from a `history` that includes
-    /// them. Only one thread may call it.
-    pub fn import_chunks(
-        mut self,
-        index: &Index,
-        member: MemberId,
-        history: &History,
-        max_chunk_count: usize,
-    ) -> io::Result<()> {
-        let log: MemberLog = history.require_value(Key::MemberLog(member))?;
-        let nonces = SessionNonces::read(index, member)?;
-        let floor_position = index.get_coverage()?.get_floor().position;
-        let mut chunks =
-            log.scan_chunks(history, self.progress.height + 1..self.header.last_height + 1);
-        for _ in 0..max_chunk_count {
-            let mut rows = Vec::new();
-            let chunk = chunks.next().transpose()?;
-            self.progress.height = chunk.as_ref().map_or(self.header.last_height, |it| it.0);
-            for batch in chunk.into_iter().flat_map(|(_, chunk)| chunk.into_batches()) {
-                let positions = batch.first_position..batch.first_position + u64::from(batch.size);
-                // The gateway follows the unsettled batches itself, and keeps more of those above the floor.
-                match batch.result {
-                    Some(_) if positions.start < floor_position => {
-                        rows.push(build_batch_row(member, &batch))
-                    }
-                    Some(_) => complete_range(index, history, positions)?,
-                    None => {}
-                }
-                rows.extend(batch.is_orphaned.then(|| build_orphan_row(batch.first_position)));
-                rows.extend(self.progress.add_batch(member, &nonces, batch)?);
-            }
-            if self.is_imported() {
-                rows.extend(self.build_unsettled_rows(index, member)?);
-            }
-            for (table, ..) in rows.iter_mut().filter(|row| row.0 == Table::Payments) {
-                *table = Table::SkippedPayments;
-            }
-            rows.push(self.to_row());
-            index.write(rows)?;
-            if self.is_imported() || index.is_buffer_full() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the group rows of the batches that the skipped log leaves unsettled.
-    fn build_unsettled_rows(&mut self, index: &Index, member: MemberId) -> io::Result<Vec<Row>> {
-        let mut rows = Vec::new();
-        for position in self.progress.list_unsettled_batches() {
-            let barred = index.get_batch(position)?.map(|batch| batch.exclusions.barred);
-            rows.extend(self.progress.build_group_rows(
-                member,
-                position,
-                &barred.unwrap_or_default(),
-            ));
-        }
-        Ok(rows)
-    }
-
-    /// Returns the number of blocks that the import has yet to cover.
-    pub fn count_unimported_blocks(&self) -> u64 {
-        self.header.last_height.saturating_sub(self.progress.height)
-    }
-
     fn is_imported(&self) -> bool {
-        self.count_unimported_blocks() == 0
+        self.progress.height >= self.header.last_height
     }
 
     fn to_row(&self) -> Row {

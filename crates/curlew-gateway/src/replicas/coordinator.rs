@@ -80,7 +80,7 @@ impl ReplicaContext<'_> {
         let replicas = &mut self.replicas;
         replicas.coordinator.item_count += request.count_items();
         let is_barrier = matches!(request, Request::Synchronize);
-        let barrier_id = if is_barrier { replicas.barrier.request_query() } else { 0 };
+        let barrier_id = if is_barrier { replicas.barrier.join_periodic_query() } else { 0 };
         let deadline_ms = now_ms + REQUEST_TIMEOUT_MS;
         let open = OpenRequest { id, request, deadline_ms, barrier_id, is_partly_queued: false };
         if replicas.coordinator.item_count + replicas.forwarded.count_pending() > MAX_PENDING_COUNT
@@ -277,7 +277,7 @@ impl ReplicaContext<'_> {
             Denial::Overloaded => Rejection::Overloaded,
             Denial::Deferred | Denial::Unsynchronized => {
                 if matches!(denial, Denial::Unsynchronized) {
-                    open.barrier_id = self.replicas.barrier.request_query();
+                    open.barrier_id = self.replicas.barrier.join_periodic_query();
                 }
                 return drop(self.replicas.coordinator.waiting.insert(open.id, open));
             }
@@ -328,7 +328,7 @@ impl ReplicaContext<'_> {
                 // Any other state is outdated if the owner has been replaced without knowing it.
                 if state.and_then(PaymentState::get_outcome).is_none() && round.open.barrier_id == 0
                 {
-                    round.open.barrier_id = self.replicas.barrier.request_query();
+                    round.open.barrier_id = self.replicas.barrier.join_periodic_query();
                     return drop(
                         self.replicas.coordinator.waiting.insert(round.open.id, round.open),
                     );

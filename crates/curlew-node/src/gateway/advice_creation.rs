@@ -11,6 +11,7 @@ use curlew_crypto::merkle::MerkleTree;
 use curlew_gateway::TaggedPayment;
 use curlew_http::{AdviceProof, BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
+use curlew_indexer::subjects::Subject;
 use curlew_ledger_client::PartRequest;
 use curlew_messages::IndexSet;
 use curlew_messages::certificate::advice::AdvisedTransaction;
@@ -28,6 +29,8 @@ use super::index_wait::IndexWait;
 const FETCH_CONCURRENCY: usize = 4;
 /// A request starts no further certificate after this long, so that it ends within the API's timeout.
 const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request waits for a background import to reach its payments.
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The leaves of a batch, and their verified tree.
 type BatchTree = (Vec<Digest>, MerkleTree);
@@ -123,6 +126,8 @@ async fn collect_until<T>(
 /// Returns the row of the accepted attempt of each of `payments`.
 async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults<PaymentRow> {
     let id_tags = Vec::from_iter(payments.iter().map(|payment| payment.id_tag));
+    // A query would show the ledger nodes which payments share a request, and so a receiver.
+    backend.wait_for_import(id_tags.iter().copied().map(Subject), IMPORT_TIMEOUT).await?;
     let states = backend.find_payments(id_tags.clone()).await?.into_iter();
     let positions =
         Vec::from_iter(states.map(|state| state?.get_position().ok_or(BackendError::NotAccepted)));
@@ -131,7 +136,9 @@ async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults
     loop {
         let id_tags = id_tags.clone();
         let rows: Vec<_> = backend
-            .read_index(|index| id_tags.into_iter().map(|it| index.get_payment(it)).collect())
+            .read_index(|index| {
+                id_tags.into_iter().map(|it| index.get_resolved_payment(it)).collect()
+            })
             .await?;
         let mut is_complete = true;
         let results = Vec::from_iter(rows.into_iter().zip(&positions).zip(payments).map(

@@ -154,9 +154,9 @@ impl Backend {
         TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
     }
 
+    /// An item fails with `Unavailable` if its subject is unresolved.
     pub(super) async fn find_payments(&self, id_tags: Vec<Tag>) -> ItemResults<PaymentState> {
         let requests = id_tags.iter().copied().map(Request::FindPayment).collect();
-        self.resolve_subjects(id_tags.iter().copied().map(Subject)).await?;
         self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
         let convert =
             |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
@@ -317,7 +317,9 @@ impl GatewayBackend for Backend {
         payment_ids: &[String],
     ) -> ItemResults<(PaymentState, LatestReaudits)> {
         let derive_tag = |id: &String| derive_id_tag(&self.identity.network, &self.keys, id);
-        let states = self.find_payments(payment_ids.iter().map(derive_tag).collect()).await?;
+        let id_tags = Vec::from_iter(payment_ids.iter().map(derive_tag));
+        self.resolve_subjects(id_tags.iter().copied().map(Subject)).await?;
+        let states = self.find_payments(id_tags).await?;
         let get_audited_position =
             |state: &PaymentState| state.get_outcome().and(state.get_position());
         // Only the positions select re-audit verdicts.

@@ -191,7 +191,7 @@ impl Driver {
             let now_ms = self.clock.now_ms();
             if now_ms >= self.query_due_ms {
                 self.schedule_query(now_ms);
-                self.gateway.read_barrier_mut().request_query();
+                self.gateway.read_barrier_mut().request_periodic_query();
             }
             self.gateway.handle_timeout(now_ms)?;
             self.roster.update_roster(self.gateway.network())?;

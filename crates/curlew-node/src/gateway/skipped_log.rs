@@ -16,7 +16,8 @@ use curlew_segments::{History, create_data_error};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -32,6 +33,8 @@ pub(super) struct Lookups {
     is_finished: AtomicBool,
     waiting_subjects: Mutex<BTreeSet<Subject>>,
     query_lock: tokio::sync::Mutex<()>,
+    /// Ends the pause before the next step, for which a request waits.
+    step_request: Notify,
     unimported_block_count: Gauge,
 }
 
@@ -91,6 +94,27 @@ impl Backend {
         Ok(())
     }
 
+    /// Like [`Self::resolve_subjects`], but it only waits for the import, so no ledger node learns `subjects`. Some may
+    /// be unresolved after `duration`.
+    pub(super) async fn wait_for_import(
+        &self,
+        subjects: impl IntoIterator<Item = Subject>,
+        duration: Duration,
+    ) -> Result<(), BackendError> {
+        if self.lookups.is_finished.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let (mut subjects, deadline) = (subjects.into_iter().collect(), Instant::now() + duration);
+        while Instant::now() < deadline
+            && let Some((_, unresolved)) = self.list_unresolved(subjects).await?
+        {
+            subjects = unresolved;
+            self.lookups.step_request.notify_waiters();
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Calls `read` again for each subject that it lacks.
     pub(super) async fn read_subjects<T: Send + 'static>(
         &self,
@@ -141,13 +165,15 @@ pub(super) async fn import_skipped_log(backend: Backend, pause: Duration) {
 
 /// Returns whether the index had an unimported log.
 async fn import_step(backend: &Backend, pause: Duration) -> Result<bool, BackendError> {
-    let log = backend.read_index(Index::get_unimported_log).await?;
-    let block_count = log.as_ref().map_or(0, SkippedLog::count_unimported_blocks);
-    backend.lookups.unimported_block_count.set(block_count as i64);
-    if log.is_none() {
+    let count_blocks = |index: &Index| {
+        index.get_unimported_log()?.map(|log| log.count_unimported_blocks(index)).transpose()
+    };
+    let block_count = backend.read_index(count_blocks).await?;
+    backend.lookups.unimported_block_count.set(block_count.unwrap_or(0) as i64);
+    if block_count.is_none() {
         return Ok(false);
     }
-    sleep(pause).await;
+    _ = timeout(pause, backend.lookups.step_request.notified()).await;
     while backend.index.is_buffer_full() {
         sleep(POLL_INTERVAL).await;
     }

@@ -10,7 +10,8 @@ use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
 
 use crate::idempotency::{
-    CONFLICT, admit_payment, create_record, drop_deals, erase_gateway, look_up_record, tag_payment,
+    CONFLICT, admit_payment, create_record, drop_deals, erase_gateway, look_up_record, submit_once,
+    tag_payment,
 };
 use crate::pruning::prune_blocks;
 use crate::statements::{complete_statement, create_statement};
@@ -195,4 +196,43 @@ fn gateway_waits_for_its_log_until_ledger_nodes_must_answer_lookups() {
     assert_known(&mut simulation, &payments);
     finish_import(&mut simulation);
     assert_clean(simulation);
+}
+
+#[test]
+fn import_starts_with_the_newest_payments_and_keeps_the_latest_attempt_of_each() {
+    let mut simulation = start_simulation(create_config());
+    let record = create_record(&simulation, "retried");
+    drop_deals(&mut simulation);
+    let payment = simulation.submit_record(record.clone());
+    assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).is_transient_refusal());
+    deliver_all_frames(&mut simulation);
+    let mut payments = complete_records(&mut simulation);
+    // No client repeats these two after the crash, which would look them up.
+    let [oldest, newest] = ["oldest", "newest"].map(|it| create_record(&simulation, it));
+    submit_once(&mut simulation, GATEWAY, &[&oldest]).unwrap();
+    // The retry is then in a later window of the import than the other attempts.
+    let height = simulation.blocks().len();
+    prune_blocks(&mut simulation);
+    let end_height = height + 4 * (simulation.blocks().len() - height).max(100);
+    while simulation.blocks().len() < end_height {
+        prune_blocks(&mut simulation);
+    }
+    simulation.resubmit_payment(payment);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| {
+        it.get_state(payment).and_then(PaymentState::get_outcome).is_some()
+    }));
+    payments.push((record, simulation.get_state(payment).unwrap()));
+    submit_once(&mut simulation, GATEWAY, &[&newest]).unwrap();
+    simulation.run_for(1000);
+    skip_log(&mut simulation);
+    wait_until_ready(&mut simulation);
+    let [oldest, newest] = [oldest, newest].map(|it| tag_payment(&simulation, &it).id_tag);
+    let is_resolved = |it: &Simulation, id_tag| it.get_index(MEMBER).get_payment(id_tag).is_ok();
+    assert!(!is_resolved(&simulation, newest));
+    simulation.delay_log_import(MEMBER, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| is_resolved(it, newest)));
+    assert!(!is_resolved(&simulation, oldest));
+    finish_import(&mut simulation);
+    assert!(simulation.get_index(MEMBER).get_payment(oldest).unwrap().is_some());
+    assert_known(&mut simulation, &payments);
 }

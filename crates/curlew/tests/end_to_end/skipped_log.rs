@@ -77,12 +77,12 @@ fn gateway_with_a_skipped_log_admits_new_payments_and_recognizes_earlier_ones() 
 
     restart_gateway(&cluster, "m01", HELD_PAUSE_MS, true);
     known.push(("d", submit_payments("d")));
-    assert_same_advice(&create_advice(), &advice);
     assert_known(&known[1]);
     assert_eq!(json!([2, 1].map(submit_balance)), json!([1, 2]));
     restart_gateway(&cluster, "m01", HELD_PAUSE_MS, false);
     known[2..].iter().for_each(assert_known);
     assert!(count_unimported_blocks(&cluster) > Some(0));
+    assert_same_advice(&create_advice(), &advice);
 
     restart_gateway(&cluster, "m01", 0, false);
     wait_until("the log is imported", || count_unimported_blocks(&cluster).filter(|&it| it == 0));
@@ -102,7 +102,7 @@ fn gateway_with_a_skipped_log_admits_new_payments_and_recognizes_earlier_ones() 
 }
 
 #[test]
-fn receiver_with_a_skipped_log_looks_up_no_id_of_a_received_or_checked_payment() {
+fn gateway_with_a_skipped_log_looks_up_no_id_for_an_advice_or_a_check() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("own.csv", &[format!("own,m02,m01,D1,C1,5,EUR,{DATE}")]);
     cluster.run_command("submit own.csv --wait").expect_success();
@@ -117,7 +117,9 @@ fn receiver_with_a_skipped_log_looks_up_no_id_of_a_received_or_checked_payment()
             .run_offline(&format!("{command} --config cluster/clients/m02.toml"))
             .expect_success();
     }
+    cluster.run_command("advice create own.csv").expect_success();
     assert!(!has_sent_lookup(&cluster, "m02"));
+    restart_gateway(&cluster, "m02", HELD_PAUSE_MS, true);
     cluster.run_command("submit own.csv").expect_success();
     assert!(has_sent_lookup(&cluster, "m02"));
 }
