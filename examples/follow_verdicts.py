@@ -13,13 +13,13 @@ from pathlib import Path
 
 def follow_verdicts(config_file: Path, from_position: int) -> None:
     """Print each transaction of the verdict stream, and the position to resume from."""
-    config = tomllib.loads(config_file.read_text())
-    token = (config_file.parent / config["token_file"]).read_text().strip()
+    config = tomllib.loads(config_file.read_text("utf-8-sig"))
+    token = (config_file.parent / config["token_file"]).read_text("utf-8-sig").strip()
     context = ssl.create_default_context(
         cafile=config_file.parent / config["ca_certificate_file"]
     )
     request = urllib.request.Request(
-        f"{config['url']}/v1/verdicts/stream?from={from_position}",
+        f"{config['url'].rstrip('/')}/v1/verdicts/stream?from={from_position}",
         headers={"Authorization": f"Bearer {token}"},
     )
     cursor = from_position

@@ -4,65 +4,156 @@ Usage: python3 gate_payments.py CLIENT_CONFIG PAYMENTS_JSON OPENING_BALANCE
 
 The gateway needs `voidable = true`. The payments have one currency and one settlement date;
 `curlew validate FILE --output json` converts a payments file.
+
+After a crash, run it again at once: a payment without a decision is final when its void window
+ends. The journal keeps it from releasing a payment twice, or voiding one that it has released.
 """
 
 import argparse
 import json
+import math
+import sqlite3
+import sys
 import time
 from datetime import date
 from decimal import Decimal
 from pathlib import Path
 
 from curlew_client import Client
-from curlew_client.schemas import DayReport, PaymentRecord
+from curlew_client.schemas import (
+    DayReport,
+    PaymentRecord,
+    PaymentResult,
+    Problem,
+    StatementRecord,
+)
 
 
-def gate_payment(client: Client, payment: PaymentRecord, timeout_s: float) -> str:
-    """Return `release`, `withhold`, or `counts` for a payment that is final without a pass."""
-    [result] = client.submit_payments([payment], timeout_s=timeout_s)
-    if problem := result.get("problem"):
-        # After a conflict, a void would end the earlier payment with this id.
-        raise SystemExit(f"{payment['payment_id']} is rejected: {problem['detail']}")
+class Journal:
+    """The decision on each payment id, which is on disk before it takes effect.
+
+    A bank keeps this table in the database of its books, and adds a `release` in the transaction
+    that pays.
+    """
+
+    def __init__(self, path: Path | str) -> None:
+        self._database = sqlite3.connect(path, isolation_level=None, timeout=60)
+        self._database.execute(
+            "CREATE TABLE IF NOT EXISTS decisions (payment_id PRIMARY KEY, payment, decision)"
+        )
+
+    def get_entry(self, payment_id: str) -> tuple[PaymentRecord, str] | None:
+        query = "SELECT payment, decision FROM decisions WHERE payment_id = ?"
+        row = self._database.execute(query, [payment_id]).fetchone()
+        return (json.loads(row[0]), row[1]) if row else None
+
+    def add_decision(self, payment: PaymentRecord, decision: str) -> bool:
+        """Return False if the id has a decision already, which then stays."""
+        row = [payment["payment_id"], json.dumps(payment), decision]
+        query = "INSERT OR IGNORE INTO decisions VALUES (?, ?, ?)"
+        return self._database.execute(query, row).rowcount == 1
+
+    def record_void(self, payment_id: str, decision: str) -> None:
+        query = "UPDATE decisions SET decision = ? WHERE payment_id = ?"
+        self._database.execute(query, [decision, payment_id])
+
+    def remove_entry(self, payment_id: str) -> None:
+        self._database.execute(
+            "DELETE FROM decisions WHERE payment_id = ?", [payment_id]
+        )
+
+    def list_counting_payments(self) -> list[PaymentRecord]:
+        query = "SELECT payment FROM decisions WHERE decision IN ('release', 'counts')"
+        return [json.loads(row[0]) for row in self._database.execute(query)]
+
+
+def has_passed(result: PaymentResult) -> bool:
     verdicts = result.get("verdicts")
-    if (
-        verdicts
-        and set(verdicts.values()) == {"pass"}
-        and result.get("finality") != "voided"
+    return verdicts is not None and set(verdicts.values()) == {"pass"}
+
+
+def reject_payment(payment: PaymentRecord, problem: Problem) -> str:
+    print(f"{payment['payment_id']} is rejected: {problem['detail']}", file=sys.stderr)
+    return "reject"
+
+
+def gate_payment(
+    client: Client,
+    payment: PaymentRecord,
+    timeout_s: float,
+    journal: Journal | None = None,
+) -> str:
+    """Return one of the decisions that docs/guides/python-client.md lists."""
+    journal, payment_id = journal or Journal(":memory:"), payment["payment_id"]
+    while (entry := journal.get_entry(payment_id)) is None:
+        [result] = client.submit_payments([payment], timeout_s=timeout_s)
+        if problem := result.get("problem"):
+            return reject_payment(payment, problem)
+        # A refusal is final, and a void would end the id for every later date too.
+        if result["status"] == "refused" or result.get("finality") == "voided":
+            return "withhold"
+        # A void may arrive late, so no later run may release a payment after one was sent.
+        decision = "release" if has_passed(result) else "void"
+        if journal.add_decision(payment, decision) and decision == "release":
+            return decision
+    decided_payment, decision = entry
+    if decision == "void":
+        # The content keeps the void from ending another payment with this id.
+        [outcome] = client.void_payments([decided_payment])
+        if problem := outcome.get("problem"):
+            journal.remove_entry(payment_id)
+            return reject_payment(payment, problem)
+        decision = "withhold" if outcome["result"]["finality"] == "voided" else "counts"
+        journal.record_void(payment_id, decision)
+    # Only the gateway can tell another spelling from another payment.
+    if payment != decided_payment and (
+        problem := client.look_up_payments([payment])[0].get("problem")
     ):
-        return "release"
-    [outcome] = client.void_payments([payment["payment_id"]])
-    return "withhold" if outcome["result"]["finality"] == "voided" else "counts"
+        return reject_payment(payment, problem)
+    return "skip" if decision == "release" else decision
 
 
 def wait_for_status(client: Client, day: date, statuses: set[str]) -> DayReport:
     while (report := client.get_day_report(day))["status"] not in statuses:
+        if report["status"] == "outside_window":
+            raise SystemExit(
+                f"{day} is outside the date window, and takes no statement"
+            )
         time.sleep(1)
     return report
 
 
-def close_day(
-    client: Client, payment: PaymentRecord, opening: Decimal, closing: Decimal
-) -> None:
-    """Wait for the firms' cut-off of the date of `payment`, file the balances, and print the verdicts."""
-    member, currency = payment["member"], payment["currency"]
-    day = date.fromisoformat(payment["settlement_date"])
-    wait_for_status(client, day, {"totals_fixed", "closing", "closed"})
-    [result] = client.submit_statements(
-        [
-            {
-                "member": member,
-                "currency": currency,
-                "settlement_date": str(day),
-                "opening_balance": f"{opening:f}",
-                "closing_balance": f"{closing:f}",
-            }
-        ]
-    )
+def close_day(client: Client, statement: StatementRecord) -> None:
+    """Wait for the firms' cut-off, file `statement` if it agrees with the totals, and print the verdicts."""
+    day = date.fromisoformat(statement["settlement_date"])
+    report = wait_for_status(client, day, {"totals_fixed", "closing", "closed"})
+    if report["status"] == "totals_fixed":
+        check = client.send_request("/v1/statements/check", statement)
+        if not check["matches_totals"]:
+            raise SystemExit(
+                f"the closing balance is {statement['closing_balance']}, expected "
+                f"{check['expected_closing_balance']}; nothing is filed. Compare "
+                f"`curlew day totals {day}` with the books and --received, and run this again"
+            )
+        if check.get("matches_previous_closing") is False:
+            raise SystemExit(
+                "the opening balance is not the previous closing balance; nothing is filed"
+            )
+    [result] = client.submit_statements([statement])
     print("statement", result["status"], flush=True)
+    if result["status"] != "accepted":
+        raise SystemExit(f"the statement is refused: {result.get('reason')}")
+    account = (statement["member"].lower(), statement["currency"])
     for row in wait_for_status(client, day, {"closed"})["verdicts"]:
-        if (row["member"], row["currency"]) == (member, currency):
+        if (row["member"].lower(), row["currency"]) == account:
             print(f"daily_exposure {row['daily_exposure']}")
             print(f"daily_conservation {row['daily_conservation']}")
+
+
+def get_account(payment: PaymentRecord) -> tuple[str, str, str]:
+    """Return the member, currency and date of the statement that `payment` belongs to."""
+    member, currency = payment["member"].lower(), payment["currency"].upper()
+    return member, currency, payment["settlement_date"]
 
 
 def run_day(
@@ -71,16 +162,42 @@ def run_day(
     opening_balance: Decimal,
     received: Decimal,
     timeout: float,
+    journal_file: Path | None = None,
 ) -> None:
-    client = Client(config_file)
-    payments: list[PaymentRecord] = json.loads(payments_file.read_text())
-    balance = opening_balance + received
+    payments: list[PaymentRecord] = json.loads(payments_file.read_bytes())
+    if len(accounts := set(map(get_account, payments))) != 1:
+        raise SystemExit(
+            f"{payments_file} has {len(accounts)} combinations of member, currency and "
+            "settlement_date, expected 1"
+        )
+    [account] = accounts
+    member, currency, day = account
+    # Only the wait for a verdict has a timeout. A void that is given up lets its payment count.
+    client = Client(config_file, timeout_s=math.inf)
+    journal = Journal(journal_file or config_file.with_name(f"{member}.journal"))
+    rejection_count = 0
     for payment in payments:
-        decision = gate_payment(client, payment, timeout)
+        decision = gate_payment(client, payment, timeout, journal)
         print(payment["payment_id"], decision, flush=True)
-        if decision != "withhold":
-            balance -= Decimal(payment["amount"])
-    close_day(client, payments[0], opening_balance, balance)
+        rejection_count += decision == "reject"
+    sent = sum(
+        Decimal(payment["amount"])
+        for payment in journal.list_counting_payments()
+        # A payment to oneself changes no balance.
+        if get_account(payment) == account and payment["counterparty"].lower() != member
+    )
+    if rejection_count:
+        raise SystemExit(
+            f"rejected payments: {rejection_count}; correct or remove them, and run this again"
+        )
+    statement: StatementRecord = {
+        "member": member,
+        "currency": currency,
+        "settlement_date": day,
+        "opening_balance": f"{opening_balance:f}",
+        "closing_balance": f"{opening_balance + received - sent:f}",
+    }
+    close_day(client, statement)
 
 
 if __name__ == "__main__":
@@ -95,5 +212,11 @@ if __name__ == "__main__":
     )
     parser.add_argument(
         "--timeout", type=float, default=5.0, help="seconds for a verdict"
+    )
+    parser.add_argument(
+        "--journal",
+        dest="journal_file",
+        type=Path,
+        help="the file of the decisions (default: MEMBER.journal beside the configuration)",
     )
     run_day(**vars(parser.parse_args()))

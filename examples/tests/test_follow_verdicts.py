@@ -18,7 +18,7 @@ ca_certificate_file = "ca.pem"
 class FollowVerdictsTest(unittest.TestCase):
     def test_end_of_the_stream_is_an_error_with_the_cursor(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        (directory / "client.toml").write_text(CONFIG)
+        (directory / "client.toml").write_text(CONFIG, "utf-8-sig")
         (directory / "token").write_text("token")
         response = io.BytesIO(b'{"cursor": 7}\n')
         self.enterContext(mock.patch("ssl.create_default_context"))

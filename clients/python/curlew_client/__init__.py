@@ -2,73 +2,55 @@
 
 from __future__ import annotations
 
-import http.client
 import json
-import random
 import ssl
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import suppress
 from datetime import date
 from pathlib import Path
 from typing import Any, cast
 from urllib.parse import urlencode, urlsplit
 
 from . import schemas
+from ._exchange import Endpoint
+from ._retries import TRANSIENT_STATUSES, ApiError, Attempt, RetryLoop, Transport
+
+__all__ = ["ApiError", "Client", "schemas"]
 
 # How long a gateway process holds a request for a result that it lacks.
 _WAIT_MS = 1000
-# The silence after which a process counts as failed. A read can wait 9 s in the gateway,
+# The silence after which a request fails. A read can wait 9 s in the gateway, an advice 30 s,
 # and a stream has a line every 5 s.
 _WRITE_SILENCE_S = 3.0
-_READ_SILENCE_S = 12.0
-_MIN_RETRY_DELAY_S = 0.02
-_MAX_RETRY_DELAY_S = 0.5
-_TRANSIENT_STATUSES = (429, 502, 503, 504)
-
-
-class ApiError(Exception):
-    """A response that a repetition would not change. `problem` is None for a body of a proxy."""
-
-    def __init__(self, status: int, problem: schemas.Problem | None) -> None:
-        super().__init__(
-            f"{status}: {problem['detail'] if problem else 'no problem document'}"
-        )
-        self.status = status
-        self.problem = problem
-
-
-class _TransientError(ConnectionError):
-    """A status after which the request is repeated, no sooner than after `retry_after_s`."""
-
-    def __init__(self, error: ApiError, retry_after_s: float) -> None:
-        super().__init__(str(error))
-        self.retry_after_s = retry_after_s
+_READ_SILENCE_S = 15.0
+_ADVICE_SILENCE_S = 35.0
 
 
 class Client:
     """Sends each request to one gateway process, and repeats it at the next after a failure.
 
-    Every request is idempotent. After `timeout_s` without a result, a method raises
-    `TimeoutError`; the request may have taken effect. An array has at most 4,096 items, and
-    gets their results in the same order. Threads can share a client.
+    Every request is idempotent. After `timeout_s` without progress, a method raises
+    `TimeoutError`; the request may have taken effect. A result is `incomplete` only if no
+    process is current. An array has at most 4,096 items, and gets their results in the same
+    order. Threads can share a client.
     """
 
     def __init__(self, config_file: Path, timeout_s: float = 120.0) -> None:
-        config = tomllib.loads(config_file.read_text())
+        config = tomllib.loads(config_file.read_text("utf-8-sig"))
         directory = config_file.parent
         self.timeout_s = timeout_s
-        self._urls = list(
-            map(urlsplit, [config["url"], *config.get("replica_urls", [])])
-        )
-        if any(url.scheme != "https" for url in self._urls):
-            raise ValueError("url and replica_urls must start with https://")
-        self._url_index = 0
-        self._token = (directory / config["token_file"]).read_text().strip()
-        self._context = ssl.create_default_context(
+        urls = list(map(urlsplit, [config["url"], *config.get("replica_urls", [])]))
+        if any(url.scheme != "https" or url.query for url in urls):
+            raise ValueError(
+                "url and replica_urls must start with https://, and have no query"
+            )
+        token = (directory / config["token_file"]).read_text("utf-8-sig").strip()
+        context = ssl.create_default_context(
             cafile=directory / config["ca_certificate_file"]
         )
+        self._transport = Transport([Endpoint(url, context, token) for url in urls])
 
     def check_payments(
         self, payments: Sequence[schemas.PaymentRecord]
@@ -95,12 +77,9 @@ class Client:
         ]
         query = {"wait": "verdict", "timeout_ms": _WAIT_MS, "as_of": as_of}
         target = _format_target("/v1/payments", query)
-        try:
-            self._update_results(
-                target, payments, results, _is_decided, timeout_s, _WRITE_SILENCE_S
-            )
-        except TimeoutError:
-            pass
+        loop = self._create_loop(_WRITE_SILENCE_S, timeout_s)
+        with suppress(TimeoutError):
+            _update_results(loop, target, payments, results, _is_decided)
         return results
 
     def submit_messages(
@@ -116,30 +95,19 @@ class Client:
         Only the gateway derives their ids, so a timeout before its first response raises
         `TimeoutError`. Submit them again then.
         """
+        loop = self._create_loop(_WRITE_SILENCE_S, timeout_s)
         timeout_s = self.timeout_s if timeout_s is None else timeout_s
         query = {
             "wait": "verdict",
             # A response within the timeout has the ids that a void needs.
-            "timeout_ms": min(_WAIT_MS, int(timeout_s * 1000 / 2)),
+            "timeout_ms": int(min(_WAIT_MS, timeout_s * 1000 / 2)),
             "as_of": as_of,
             "allow_larger_size_class": str(allow_larger_size_class).lower(),
         }
         target = _format_target("/v1/payments", query)
         results: list[schemas.PaymentResult] = []
-
-        def merge_replies(replies: list[schemas.PaymentResult]) -> bool:
-            # A process that is behind can have an earlier state.
-            results[:] = [
-                known if _is_decided(known) else reply
-                for known, reply in zip(results or replies, replies, strict=True)
-            ]
-            return all(map(_is_decided, results))
-
         try:
-            retries = _Retries(timeout_s)
-            self._repeat_request(
-                target, messages, merge_replies, retries, _WRITE_SILENCE_S
-            )
+            _update_results(loop, target, messages, results, _is_decided)
         except TimeoutError:
             if not results:
                 raise
@@ -150,9 +118,7 @@ class Client:
     ) -> list[schemas.PaymentCheckOutcome]:
         """Like `check_payments`, for the bytes of a file of ISO 20022 messages."""
         query = {"allow_larger_size_class": str(allow_larger_size_class).lower()}
-        return self._send_messages(
-            _format_target("/v1/payments/check", query), messages
-        )
+        return self._send_items(_format_target("/v1/payments/check", query), messages)
 
     def create_message_advices(
         self, messages: bytes, *, compact: bool = False
@@ -161,38 +127,48 @@ class Client:
 
         A request creates a few hundred certificates at most, so more need `compact`.
         """
-        return self._send_messages(
-            f"/v1/advice?compact={str(compact).lower()}", messages
+        return self._send_items(
+            f"/v1/advice?compact={str(compact).lower()}", messages, _ADVICE_SILENCE_S
         )
 
-    def void_payments(self, payment_ids: Sequence[str]) -> list[schemas.VoidOutcome]:
-        """Void each id. Its `finality` is `voided`, or `final` if the void came too late."""
+    def void_payments(
+        self, payment_ids: Sequence[str | schemas.PaymentRecord]
+    ) -> list[schemas.VoidOutcome]:
+        """Void each id. Its `finality` is `voided`, or `final` if the void came too late.
+
+        A whole payment instead of its id gets a conflict if the id has other content.
+        """
 
         def has_ended(outcome: schemas.VoidOutcome) -> bool:
             result = outcome.get("result")
             return result["finality"] != "voidable" if result else _has_outcome(outcome)
 
         target = f"/v1/payments/void?timeout_ms={_WAIT_MS}"
-        return self._send_items(target, payment_ids, has_ended, _WRITE_SILENCE_S)
+        loop = RetryLoop(
+            self._transport, _WRITE_SILENCE_S, self.timeout_s, is_urgent=True
+        )
+        return _update_results(loop, target, payment_ids, [], has_ended)
 
     def look_up_payments(
-        self, payment_ids: Sequence[str]
+        self, payment_ids: Sequence[str | schemas.PaymentRecord]
     ) -> list[schemas.PaymentLookupOutcome]:
-        """Return the current state of each id."""
+        """Return the current state of each id, or of each payment as in `void_payments`."""
         return self._send_items("/v1/payments/lookup", payment_ids)
 
     def create_advices(
         self, payments: Sequence[schemas.PaymentRecord]
     ) -> list[schemas.AdviceOutcome]:
         """Return the advices of `payments`, which the member has sent."""
-        return self._send_items("/v1/advice", payments)
+        return self._send_items("/v1/advice", payments, _ADVICE_SILENCE_S)
 
     def verify_advices(
         self, advices: Sequence[schemas.Advice], idempotency_key: str
     ) -> list[schemas.AdviceReceiptOutcome]:
         """Verify received `advices`. Credit a payment only if its `finality` is `final`."""
         query = {"idempotency_key": idempotency_key}
-        return self._send_items(_format_target("/v1/advice/verify", query), advices)
+        return self._send_items(
+            _format_target("/v1/advice/verify", query), advices, _ADVICE_SILENCE_S
+        )
 
     def submit_statements(
         self, statements: Sequence[schemas.StatementRecord], *, as_of: int | None = None
@@ -202,11 +178,21 @@ class Client:
         A caller that repeats this call passes the same `as_of` from `get_next_position`,
         so that no repetition replaces a later correction.
         """
-        as_of = self.get_next_position() if as_of is None else as_of
-        target = f"/v1/statements?as_of={as_of}&timeout_ms={_WAIT_MS}"
-        return self._send_items(
-            target, statements, lambda it: it["status"] != "pending"
-        )
+        for attempt in self._create_loop(_READ_SILENCE_S):
+            with attempt:
+                as_of = _read_next_position(attempt) if as_of is None else as_of
+                results = _send_statements(attempt, statements, as_of)
+                if results is None:
+                    # The same rejection after this read shows that no later revision precedes
+                    # the new value.
+                    next_position = _read_next_position(attempt)
+                    results = _send_statements(attempt, statements, as_of)
+                    as_of = next_position if results is None else as_of
+                if results is not None and all(
+                    result["status"] != "pending" for result in results
+                ):
+                    break
+        return results or []
 
     def get_next_position(self) -> int:
         """Return the ledger's next position, from a process that has proved its recency."""
@@ -237,21 +223,25 @@ class Client:
         Store each event's `cursor` after handling it. A resumption misses nothing, and can
         repeat transactions at or above the cursor.
         """
-        retries = _Retries(self.timeout_s)
-        while True:
-            target = _format_target(
-                "/v1/verdicts/stream", {"from": cursor, "member": member}
-            )
-            with (
-                self._fail_over(retries),
-                closing(self._connect(retries, _READ_SILENCE_S)) as connection,
-            ):
-                response = self._open_response(connection, target, None)
-                while (line := response.readline()).endswith(b"\n"):
-                    event = json.loads(line)
-                    cursor = event["cursor"]
-                    yield event
-                    retries.restart()
+        loop = self._create_loop(_READ_SILENCE_S)
+        for attempt in loop:
+            query = {"from": cursor, "member": member}
+            with attempt:
+                attempt.send_request(_format_target("/v1/verdicts/stream", query))
+                if attempt.is_incomplete and not loop.has_tried_all():
+                    continue
+                rest, start = b"", time.monotonic()
+                try:
+                    for chunk in attempt.read_chunks():
+                        *lines, rest = (rest + chunk).split(b"\n")
+                        for event in map(json.loads, lines):
+                            cursor = event["cursor"]
+                            yield event
+                            loop.record_progress()
+                            start = time.monotonic()
+                finally:
+                    # An open stream is no failure, even while it is idle.
+                    loop.deadline += time.monotonic() - start
                 raise ConnectionError("the gateway ended the stream")
 
     def send_request(
@@ -261,148 +251,111 @@ class Client:
         is_usable: Callable[[Any], bool] = lambda _: True,
     ) -> Any:
         """Return the JSON response to a GET of `target`, or to a POST of `body`, which must be idempotent."""
-        retries = _Retries(self.timeout_s)
-        return self._repeat_request(target, body, is_usable, retries, _READ_SILENCE_S)
-
-    def _send_messages(self, target: str, messages: bytes) -> list[Any]:
-        return list(
-            self.send_request(target, messages, lambda it: all(map(_has_outcome, it)))
-        )
-
-    def _repeat_request(
-        self,
-        target: str,
-        body: object,
-        is_usable: Callable[[Any], bool],
-        retries: _Retries,
-        silence_s: float,
-    ) -> Any:
-        while True:
-            with self._fail_over(retries):
-                document = self._exchange(target, body, retries, silence_s)
-                if is_usable(document):
+        loop, documents = self._create_loop(_READ_SILENCE_S), []
+        for attempt in loop:
+            with attempt:
+                if not is_usable(document := attempt.fetch_json(target, body)):
+                    raise ConnectionError("the response is incomplete")
+                if not attempt.is_incomplete:
                     return document
-                raise ConnectionError("the response is incomplete")
+                documents.append(document)
+            if documents and loop.has_tried_all():
+                break
+        return documents[0]
+
+    def _create_loop(
+        self, silence_s: float, timeout_s: float | None = None
+    ) -> RetryLoop:
+        """A `timeout_s` of one call is a deadline, because a void may have to follow it."""
+        if timeout_s is None:
+            return RetryLoop(self._transport, silence_s, self.timeout_s)
+        return RetryLoop(self._transport, silence_s, timeout_s, is_strict=True)
 
     def _send_items(
         self,
         target: str,
         items: Sequence[object],
-        is_done: Callable[[Any], bool] | None = None,
         silence_s: float = _READ_SILENCE_S,
     ) -> list[Any]:
-        results: list[Any] = [None] * len(items)
-        self._update_results(
-            target, items, results, is_done or _has_outcome, None, silence_s
-        )
+        loop = self._create_loop(silence_s)
+        return _update_results(loop, target, items, [], _has_outcome, is_read=True)
+
+
+def _update_results(
+    loop: RetryLoop,
+    target: str,
+    items: Sequence[object],
+    results: list[Any],
+    is_done: Callable[[Any], bool],
+    *,
+    is_read: bool = False,
+) -> list[Any]:
+    """Post the `items` whose entry in `results` is not done, until there is none.
+
+    Only the gateway splits the bytes of messages, so every request has all of those.
+    """
+    if isinstance(items, str | dict):
+        raise TypeError(f"the items are a {type(items).__name__}, expected a list")
+    is_split = not isinstance(items, bytes)
+    # The results of a read that are from a process that may be behind.
+    incomplete_indices: set[int] = set()
+    indices = list(range(len(items))) if is_split else []
+    if is_split and not indices:
         return results
-
-    def _update_results(
-        self,
-        target: str,
-        items: Sequence[object],
-        results: list[Any],
-        is_done: Callable[[Any], bool],
-        timeout_s: float | None,
-        silence_s: float,
-    ) -> None:
-        """Post the `items` whose result is not done, until there is none."""
-        retries = _Retries(self.timeout_s if timeout_s is None else timeout_s)
-        indices = list(range(len(items)))
-        while indices:
-            with self._fail_over(retries):
-                body = [items[index] for index in indices]
-                replies = self._exchange(target, body, retries, silence_s)
-                for index, reply in zip(indices, replies, strict=True):
-                    if "index" in (reply.get("problem") or {}):
-                        reply["problem"]["index"] = index
+    for attempt in loop:
+        with attempt:
+            body = [items[index] for index in indices] if is_split else items
+            replies = attempt.fetch_json(target, body)
+            if not results:
+                indices = indices if is_split else list(range(len(replies)))
+                results.extend([None] * len(indices))
+            if not is_split:
+                replies = [replies[index] for index in indices]
+            # A mark that no pending payment explains says that a voidable one may be voided.
+            may_hide_void = attempt.is_incomplete and all(
+                reply.get("status") != "pending" for reply in replies
+            )
+            open_indices = []
+            for index, reply in zip(indices, replies, strict=True):
+                if "index" in (reply.get("problem") or {}):
+                    reply["problem"]["index"] = index
+                if may_hide_void and reply.get("finality") == "voidable":
+                    reply = {"payment_id": reply["payment_id"], "status": "pending"}
+                is_final = is_done(reply) and not (is_read and attempt.is_incomplete)
+                if is_final or index not in incomplete_indices:
                     results[index] = reply
-                indices = [index for index in indices if not is_done(results[index])]
-                if indices:
-                    raise ConnectionError(f"{len(indices)} items have no result yet")
-
-    @contextmanager
-    def _fail_over(self, retries: _Retries) -> Iterator[None]:
-        """Suppress a transient error, select the next process, and wait for the next attempt."""
-        url_index = self._url_index
-        try:
-            yield
-        except ssl.SSLCertVerificationError:
-            raise
-        except (OSError, http.client.HTTPException) as error:
-            self._url_index = (url_index + 1) % len(self._urls)
-            retries.wait_after(error)
-
-    def _connect(
-        self, retries: _Retries, silence_s: float
-    ) -> http.client.HTTPSConnection:
-        timeout_s = max(min(silence_s, retries.deadline - time.monotonic()), 0.001)
-        address = self._urls[self._url_index].netloc
-        return http.client.HTTPSConnection(
-            address, timeout=timeout_s, context=self._context
-        )
-
-    def _exchange(
-        self, target: str, body: object, retries: _Retries, silence_s: float
-    ) -> Any:
-        with closing(self._connect(retries, silence_s)) as connection:
-            return json.load(self._open_response(connection, target, body))
-
-    def _open_response(
-        self, connection: http.client.HTTPSConnection, target: str, body: object
-    ) -> http.client.HTTPResponse:
-        headers = {
-            "Authorization": f"Bearer {self._token}",
-            "Content-Type": "application/json",
-        }
-        if body is None:
-            connection.request("GET", target, headers=headers)
-        elif isinstance(body, bytes):
-            headers["Content-Type"] = "application/xml"
-            connection.request("POST", target, body, headers)
-        else:
-            connection.request("POST", target, json.dumps(body), headers)
-        response = connection.getresponse()
-        if response.status in (200, 207):
-            return response
-        is_problem = response.getheader("Content-Type") == "application/problem+json"
-        error = ApiError(response.status, json.load(response) if is_problem else None)
-        if response.status not in _TRANSIENT_STATUSES:
-            raise error
-        # After any other status, the next process may have a result at once.
-        must_wait = response.status == 429 or len(self._urls) == 1
-        raise _TransientError(error, _parse_retry_after(response) if must_wait else 0)
+                if not is_final:
+                    open_indices.append(index)
+                    incomplete_indices.update([index] if is_done(reply) else [])
+            if len(open_indices) < len(indices):
+                loop.record_progress()
+            if not (indices := open_indices):
+                break
+            raise ConnectionError(f"{len(indices)} items have no result yet")
+        if indices and incomplete_indices.issuperset(indices) and loop.has_tried_all():
+            break
+    return results
 
 
-class _Retries:
-    """The deadline and the exponential backoff of one call."""
-
-    def __init__(self, timeout_s: float) -> None:
-        self._timeout_s = timeout_s
-        self.restart()
-
-    def restart(self) -> None:
-        self.deadline = time.monotonic() + self._timeout_s
-        self._delay_s = _MIN_RETRY_DELAY_S
-
-    def wait_after(self, error: Exception) -> None:
-        retry_after_s = error.retry_after_s if isinstance(error, _TransientError) else 0
-        # The jitter separates the requests that failed together.
-        delay_s = retry_after_s * random.uniform(1, 2) or self._delay_s
-        if time.monotonic() + delay_s >= self.deadline:
-            raise TimeoutError(
-                f"no result within {self._timeout_s} s: {error}"
-            ) from error
-        time.sleep(delay_s)
-        self._delay_s = min(2 * self._delay_s, _MAX_RETRY_DELAY_S)
+def _read_next_position(attempt: Attempt) -> int:
+    if (status := attempt.fetch_json("/v1/status")).get("incomplete"):
+        raise ConnectionError("the gateway may lack the ledger's latest block")
+    return int(status["next_position"])
 
 
-def _parse_retry_after(response: http.client.HTTPResponse) -> float:
-    """Return the seconds that `response` asks the client to wait, or 0."""
-    for name, unit_s in [("Curlew-Retry-After-Ms", 0.001), ("Retry-After", 1.0)]:
-        if (value := (response.getheader(name) or "").strip()).isdecimal():
-            return float(value) * unit_s
-    return 0
+def _send_statements(
+    attempt: Attempt, statements: Sequence[schemas.StatementRecord], as_of: int
+) -> list[schemas.StatementResult] | None:
+    """Return None if the gateway needs a later `as_of`, although it knows of no later balances."""
+    target = f"/v1/statements?as_of={as_of}&timeout_ms={_WAIT_MS}"
+    try:
+        return list(attempt.fetch_json(target, list(statements)))
+    except ApiError as error:
+        problem = error.problem
+        is_outdated = problem and problem["type"] == "/problems/statement-outdated"
+        if problem and is_outdated and problem.get("field"):
+            return None
+        raise
 
 
 def _format_target(path: str, query: dict[str, Any]) -> str:
@@ -410,7 +363,7 @@ def _format_target(path: str, query: dict[str, Any]) -> str:
 
 
 def _has_outcome(outcome: Any) -> bool:
-    return (outcome.get("problem") or {}).get("status") not in _TRANSIENT_STATUSES
+    return (outcome.get("problem") or {}).get("status") not in TRANSIENT_STATUSES
 
 
 def _is_decided(result: schemas.PaymentResult) -> bool:

@@ -4,12 +4,16 @@ import io
 import itertools
 import json
 import tempfile
+import threading
+import time
 import unittest
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, cast
 from unittest import mock
 
 from curlew_client import ApiError, Client
+from curlew_client._retries import Attempt
 from curlew_client.schemas import PaymentRecord, StatementRecord
 from gate_payments import gate_payment
 
@@ -43,8 +47,12 @@ def create_void_response(finality: str) -> Response:
 class ClientTest(unittest.TestCase):
     def start_client(self, *responses: Response | Exception) -> Client:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        (directory / "client.toml").write_text(CONFIG)
-        (directory / "token").write_text("token")
+        (directory / "client.toml").write_text(CONFIG, "utf-8-sig")
+        (directory / "token").write_text("token", "utf-8-sig")
+        # The mock answers at once, but a loaded machine can delay its thread.
+        for name in ["_MIN_ATTEMPT_S", "_PROBE_DELAY_S"]:
+            self.enterContext(mock.patch(f"curlew_client._retries.{name}", 60))
+        self.enterContext(mock.patch("curlew_client._WRITE_SILENCE_S", 60))
         self.enterContext(mock.patch("ssl.create_default_context"))
         self.connect = self.enterContext(mock.patch("http.client.HTTPSConnection"))
         self.connect.return_value.getresponse.side_effect = responses
@@ -150,3 +158,85 @@ class ClientTest(unittest.TestCase):
         client.timeout_s = 0
         with self.assertRaises(TimeoutError):
             client.void_payments(["a"])
+
+    def test_open_stream_does_not_use_up_the_timeout(self) -> None:
+        clock = self.enterContext(mock.patch("time.monotonic", return_value=0))
+
+        class IdleResponse(Response):
+            def read1(self, size: int | None = -1) -> bytes:
+                is_reading.wait()
+                clock.return_value += 4
+                time.sleep(0.2)
+                return super().read1(size)
+
+        def read_chunks(attempt: Attempt) -> Iterator[bytes]:
+            is_reading.set()
+            return original(attempt)
+
+        is_reading, original = threading.Event(), Attempt.read_chunks
+        self.enterContext(mock.patch.object(Attempt, "read_chunks", read_chunks))
+        client = self.start_client(IdleResponse(b""), IdleResponse(b'{"cursor": 7}\n'))
+        client.timeout_s = 3
+        self.assertEqual(next(client.follow_verdicts()), {"cursor": 7})
+
+    def test_voidable_pass_in_a_marked_response_is_no_result(self) -> None:
+        def create_response(finality: str, headers: dict[str, str]) -> Response:
+            return Response([{**PASSED, "finality": finality}], headers=headers)
+
+        mark = {"Curlew-Incomplete": "true"}
+        client = self.start_client(
+            create_response("voidable", mark), create_response("voided", {})
+        )
+        self.assertEqual(gate_payment(client, PAYMENTS[0], 60), "withhold")
+        client = self.start_client(create_response("voidable", mark))
+        [result] = client.submit_payments(PAYMENTS[:1], timeout_s=0)
+        self.assertEqual(result["status"], "pending")
+
+    def test_string_is_no_list_of_ids(self) -> None:
+        client = self.start_client()
+        for method in [client.void_payments, client.look_up_payments]:
+            with self.assertRaisesRegex(TypeError, "expected a list"):
+                method("1042")
+
+    def test_void_leaves_an_overloaded_process_at_once(self) -> None:
+        client = self.start_client(
+            Response({"detail": "busy"}, 429, {"Retry-After": "3600"}),
+            create_void_response("voided"),
+        )
+        self.assertEqual(
+            client.void_payments(["a"]), [{"result": {"finality": "voided"}}]
+        )
+
+    def test_read_is_incomplete_only_if_every_process_is(self) -> None:
+        mark = {"Curlew-Incomplete": "true"}
+        for headers, expected in [({}, "second"), (mark, "first")]:
+            for call in ["send_request", "look_up_payments"]:
+                client = self.start_client(
+                    Response([{"result": "first"}], headers=mark),
+                    Response([{"result": "second"}], headers=headers),
+                )
+                actual = getattr(client, call)("/" if call == "send_request" else ["a"])
+                self.assertEqual(actual, [{"result": expected}])
+
+    def test_correction_gets_a_later_as_of_only_while_no_later_balances_are_known(
+        self,
+    ) -> None:
+        outdated = {"type": "/problems/statement-outdated", "detail": "outdated"}
+        ambiguous = {**outdated, "field": "as_of"}
+
+        def start_filing(*responses: Response) -> Client:
+            return self.start_client(
+                Response({"next_position": 7}),
+                Response(ambiguous, 409),
+                Response({"next_position": 8}),
+                *responses,
+            )
+
+        statements = [cast(StatementRecord, {})]
+        client = start_filing(
+            Response(ambiguous, 409), Response([{"status": "accepted"}])
+        )
+        self.assertEqual(client.submit_statements(statements), [{"status": "accepted"}])
+        self.assertIn("as_of=8", self.list_requests()[-1][1])
+        with self.assertRaisesRegex(ApiError, "409"):
+            start_filing(Response(outdated, 409)).submit_statements(statements)

@@ -4,6 +4,8 @@ use curlew_api::{
     Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery, PaymentRecord, Problem,
 };
 
+use crate::fetch::{ItemFetch, Items};
+use crate::retry::WAIT_SILENCE_TIMEOUT;
 use crate::transport::{encode_json, format_target};
 use crate::unanswered_keys::KeyGuard;
 use crate::{Client, ClientError};
@@ -23,7 +25,12 @@ impl Client {
         payments: &[&PaymentRecord],
         query: &AdviceQuery,
     ) -> Result<Vec<Result<Advice, Problem>>, ClientError> {
-        self.fetch_items(&format_target("/v1/advice", query), payments).await
+        let target = format_target("/v1/advice", query);
+        self.run_read(
+            ItemFetch::new(&target, Items::Array(payments), |_| false),
+            WAIT_SILENCE_TIMEOUT,
+        )
+        .await
     }
 
     /// Checks an `advice` that this member received. It succeeds once for each position, and then fails
@@ -54,14 +61,22 @@ impl Client {
         self.verify_advices_with_query(advices, &create_query(idempotency_key)).await
     }
 
-    /// Like [`Self::verify_advices`], with all parameters. Give `query` an idempotency key: without one, the
-    /// repetition of the request at another gateway process is a replay.
+    /// Like [`Self::verify_advices`], with all parameters. If `query` has no idempotency key, the repetitions
+    /// of this call share a random one, and a later call gets replays.
     pub async fn verify_advices_with_query(
         &self,
         advices: &[&Advice],
         query: &AdviceVerificationQuery,
     ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
-        self.fetch_items(&format_target(VERIFICATION_PATH, query), advices).await
+        let create_key = || rand::random::<u128>().to_string();
+        let idempotency_key = Some(query.idempotency_key.clone().unwrap_or_else(create_key));
+        let query = AdviceVerificationQuery { idempotency_key, ..query.clone() };
+        let target = format_target(VERIFICATION_PATH, &query);
+        self.run_read(
+            ItemFetch::new(&target, Items::Array(advices), |_| false),
+            WAIT_SILENCE_TIMEOUT,
+        )
+        .await
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_api::{
-    HolderCounts, HolderQuery, ItemOutcome, MemberList, MemberQuery, Overview, OverviewQuery,
+    HolderCounts, HolderQuery, MemberList, MemberQuery, Overview, OverviewQuery,
     POLICY_VERSION_HEADER, PaymentCheck, PaymentLookup, PaymentQuery, PaymentRecord,
     PaymentSelector, PaymentState, PolicySummary, PolicyVersion, Problem, ProblemKind, Status,
     TimeRange, TransactionHolders, VerdictPage, VerdictQuery, ViewerToken, ViewerTokenQuery,
@@ -15,36 +15,48 @@ use curlew_rules::Policy;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::attempt::decode_json;
 use crate::failover::Routing;
-use crate::transport::{
-    RequestBody, Transport, encode_json, format_target, parse_integer_header, read_body,
-};
+use crate::fetch::{DocumentFetch, ItemFetch, Items};
+use crate::retry::{CallTimeout, Operation, READ_SILENCE_TIMEOUT, RetryLoop};
+use crate::transport::{RequestBody, Transport, format_target};
 use crate::{ClientConfig, ClientError};
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A client of one member's gateway processes. Clones share the connections.
 ///
-/// Submissions go to each process in turn, and other calls to one until it fails. Submissions and the
-/// verdict stream retry by themselves. Every other call tries each process once, within 60 s.
+/// Submissions go to each process in turn, and other calls to one until it fails. After a lost connection, silence
+/// or the status 408, 429, 500, 502, 503 or 504, every call repeats its request at the next process. An array
+/// repeats only its items without a result. A call that takes no timeout has the [retry timeout](Self::with_retry_timeout).
 ///
 /// A result is marked `incomplete` only if no process can confirm that it has the ledger's latest block.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     member: Arc<str>,
+    retry_timeout: Duration,
     pub(crate) unanswered_keys: Arc<crate::unanswered_keys::UnansweredKeys>,
 }
 
 impl Client {
+    /// The default of [`Self::with_retry_timeout`]. It covers the restart of a gateway.
+    pub const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+
     /// Reads the files that `config` names. The first call opens the connection, which goes
     /// straight to the gateway: proxy variables of the environment have no effect.
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
         Ok(Self {
             transport: Arc::new(Transport::new(config)?),
             member: (*config.member).into(),
+            retry_timeout: Self::RETRY_TIMEOUT,
             unanswered_keys: Arc::default(),
         })
+    }
+
+    /// Returns a clone whose calls end with their last error once every process has failed for `retry_timeout`. With
+    /// zero, they try each process once. It has no effect on streams, and on the calls that take a timeout.
+    #[must_use]
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self.clone() }
     }
 
     /// Returns the member name of the configuration.
@@ -119,7 +131,7 @@ impl Client {
     }
 
     /// Returns the verdict certificate of the transaction at `position`, without verifying it.
-    pub async fn get_certificate<T: DeserializeOwned>(
+    pub async fn get_certificate<T: DeserializeOwned + Send>(
         &self,
         position: u64,
     ) -> Result<T, ClientError> {
@@ -138,14 +150,10 @@ impl Client {
 
     /// Downloads the policy in force, and returns it with its version.
     pub async fn get_policy(&self) -> Result<(u64, Policy), ClientError> {
-        let (version, encoding) = apply_timeout(async {
-            let response = self
-                .transport
-                .send_request(Routing::Sticky, "/v1/policy/encoded", "*/*", None)
-                .await?;
-            Ok((parse_integer_header(&response, POLICY_VERSION_HEADER), read_body(response).await?))
-        })
-        .await?;
+        let mut fetch =
+            DocumentFetch::new("/v1/policy/encoded", None, |version, body| Ok((version, body)));
+        fetch.header_name = Some(POLICY_VERSION_HEADER);
+        let (version, encoding) = self.run_read(fetch, READ_SILENCE_TIMEOUT).await?;
         let version = version.ok_or_else(|| {
             ClientError::from_response(format!("header {POLICY_VERSION_HEADER} is missing"))
         })?;
@@ -164,7 +172,7 @@ impl Client {
     }
 
     /// Returns the genesis document, against which certificates are verified.
-    pub async fn get_genesis<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+    pub async fn get_genesis<T: DeserializeOwned + Send>(&self) -> Result<T, ClientError> {
         self.fetch_json("/v1/genesis", None).await
     }
 
@@ -202,67 +210,55 @@ impl Client {
         self.fetch_json(&format_target("/v1/viewer-tokens", &query), Some(body)).await
     }
 
-    /// Succeeds if the gateway process responds.
+    /// Succeeds if a gateway process responds. It tries each once.
     pub async fn check_health(&self) -> Result<(), ClientError> {
-        self.fetch_bytes("/health", None).await.map(drop)
+        self.with_retry_timeout(Duration::ZERO).fetch_bytes("/health").await.map(drop)
     }
 
-    /// Succeeds if the gateway takes submissions; the error gives the reason if it does not.
+    /// Succeeds if the gateway takes submissions; the error gives the reason if it does not. It tries each process once.
     pub async fn check_readiness(&self) -> Result<(), ClientError> {
-        self.fetch_bytes("/ready", None).await.map(drop)
+        self.with_retry_timeout(Duration::ZERO).fetch_bytes("/ready").await.map(drop)
     }
 
     /// Returns the gateway's metrics in the OpenMetrics text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
-        let body = self.fetch_bytes("/metrics", None).await?;
-        String::from_utf8(body.into()).map_err(ClientError::from_response)
+        let body = self.fetch_bytes("/metrics").await?;
+        String::from_utf8(body).map_err(ClientError::from_response)
     }
 
-    pub(crate) async fn fetch_json<T: DeserializeOwned>(
+    pub(crate) async fn fetch_json<T: DeserializeOwned + Send>(
         &self,
         target: &str,
         body: Option<RequestBody>,
     ) -> Result<T, ClientError> {
-        decode_json(&self.fetch_bytes(target, body).await?)
+        let fetch = DocumentFetch::new(target, body, |_, body| decode_json(&body));
+        self.run_read(fetch, READ_SILENCE_TIMEOUT).await
     }
 
     /// Posts `items` as an array, and returns the outcome of each.
-    pub(crate) async fn fetch_items<T: DeserializeOwned>(
+    async fn fetch_items<T: DeserializeOwned + Send>(
         &self,
         target: &str,
-        items: &[impl Serialize],
+        items: &[impl Serialize + Sync],
     ) -> Result<Vec<Result<T, Problem>>, ClientError> {
-        let outcomes: Vec<ItemOutcome<T>> =
-            self.fetch_json(target, Some(encode_json(&items))).await?;
-        let (actual, expected) = (outcomes.len(), items.len());
-        if actual != expected {
-            return Err(ClientError::from_response(format!(
-                "{actual} outcomes, expected {expected}"
-            )));
-        }
-        Ok(outcomes.into_iter().map(ItemOutcome::into_result).collect())
+        self.run_read(ItemFetch::new(target, Items::Array(items), |_| false), READ_SILENCE_TIMEOUT)
+            .await
     }
 
-    async fn fetch_bytes(
+    async fn fetch_bytes(&self, target: &str) -> Result<Vec<u8>, ClientError> {
+        self.run_read(DocumentFetch::new(target, None, |_, body| Ok(body)), READ_SILENCE_TIMEOUT)
+            .await
+    }
+
+    /// Runs the `operation` of a call that takes no timeout.
+    pub(crate) async fn run_read<O: Operation>(
         &self,
-        target: &str,
-        body: Option<RequestBody>,
-    ) -> Result<Bytes, ClientError> {
-        apply_timeout(async {
-            read_body(self.transport.send_request(Routing::Sticky, target, "*/*", body).await?)
-                .await
-        })
-        .await
+        mut operation: O,
+        silence_timeout: Duration,
+    ) -> Result<O::Output, ClientError> {
+        let timeout = CallTimeout::AfterFailure(self.retry_timeout);
+        let mut retry_loop =
+            RetryLoop::new(&self.transport, Routing::Sticky, silence_timeout, timeout);
+        retry_loop.run_operation(&mut operation).await
     }
-}
-
-pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
-    serde_json::from_slice(body).map_err(ClientError::from_response)
-}
-
-async fn apply_timeout<T>(
-    call: impl Future<Output = Result<T, ClientError>>,
-) -> Result<T, ClientError> {
-    let result = tokio::time::timeout(REQUEST_TIMEOUT, call).await;
-    result.unwrap_or(Err(ClientError::Timeout { timeout: REQUEST_TIMEOUT, last_error: None }))
 }

@@ -37,5 +37,7 @@ impl ClientConfig {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ClientError> {
-    std::fs::read_to_string(path).map_err(|error| ClientError::from_file(path, error))
+    let text =
+        std::fs::read_to_string(path).map_err(|error| ClientError::from_file(path, error))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }

@@ -40,7 +40,7 @@ impl Client {
     }
 
     /// Returns the certificate of a daily verdict of `date`, without verifying it.
-    pub async fn get_daily_certificate<T: DeserializeOwned>(
+    pub async fn get_daily_certificate<T: DeserializeOwned + Send>(
         &self,
         date: SettlementDate,
         query: &DailyCertificateQuery,

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::path::Path;
 use std::time::Duration;
 
-use curlew_api::Problem;
+use curlew_api::{Problem, ProblemKind};
 
 /// The reason for which a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +53,7 @@ impl ClientError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection(_) | Self::Timeout { .. } => true,
-            Self::Rejected { problem, .. } => matches!(problem.status, 408 | 429 | 502..=504),
+            Self::Rejected { problem, .. } => is_transient_status(problem.status),
             Self::Config(_) | Self::Tls(_) | Self::InvalidResponse(_) => false,
         }
     }
@@ -64,6 +64,18 @@ impl ClientError {
 
     pub(crate) fn from_response(error: impl Display) -> Self {
         Self::InvalidResponse(error.to_string())
+    }
+
+    /// The error of a call that cannot use an incomplete response.
+    pub(crate) fn from_incomplete_response() -> Self {
+        Problem::new(ProblemKind::Unavailable, "the gateway may lack the ledger's latest block")
+            .into()
+    }
+
+    pub(crate) fn check_result_count(actual: usize, expected: usize) -> Result<(), Self> {
+        let create_error =
+            || Self::from_response(format!("result count is {actual}, expected {expected}"));
+        (actual == expected).then_some(()).ok_or_else(create_error)
     }
 
     /// Classifies an error of the HTTP library by its root cause.
@@ -79,6 +91,17 @@ impl ClientError {
             None => Self::Connection(error.to_string()),
         }
     }
+}
+
+impl From<Problem> for ClientError {
+    fn from(problem: Problem) -> Self {
+        Self::Rejected { problem: Box::new(problem), retry_after: None }
+    }
+}
+
+/// Whether a request or an item with the HTTP `status` is repeated.
+pub(crate) fn is_transient_status(status: u16) -> bool {
+    matches!(status, 408 | 429 | 500 | 502..=504)
 }
 
 /// Adds the remedy to the errors that ordinary certificates and proxies cause.

@@ -17,14 +17,17 @@
 //! ```
 
 mod advices;
+mod attempt;
 mod client;
 mod config;
 mod days;
 mod error;
 mod failover;
+mod fetch;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lines;
+mod liveness;
 mod messages;
 mod reaudits;
 mod resolver;

@@ -1,38 +1,30 @@
 //! The decoding of newline-delimited JSON responses.
 
-use std::sync::Arc;
-
-use http::Response;
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
 
 use crate::ClientError;
-use crate::failover::Endpoint;
+use crate::attempt::{Attempt, Response};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 
 /// Reads the documents of a streamed response.
 pub(crate) struct LineReader {
-    body: Incoming,
-    endpoint: Option<Arc<Endpoint>>,
+    response: Response,
     decoder: LineDecoder,
 }
 
 impl LineReader {
-    pub fn new(response: Response<Incoming>) -> Self {
-        let endpoint = response.extensions().get().cloned();
-        Self { body: response.into_body(), endpoint, decoder: LineDecoder::default() }
+    pub fn new(response: Response) -> Self {
+        Self { response, decoder: LineDecoder::default() }
     }
 
     /// Returns the documents that the next chunk completes, or `None` at the end of the response.
-    pub async fn read_batch<T: DeserializeOwned>(&mut self) -> Result<Option<Vec<T>>, ClientError> {
-        let Some(frame) = self.body.frame().await else { return Ok(None) };
-        let frame = frame.map_err(|error| {
-            self.endpoint.as_deref().inspect(|endpoint| endpoint.mark_failed());
-            ClientError::from_transport(&error)
-        })?;
-        self.decoder.decode_chunk(&frame.into_data().unwrap_or_default()).map(Some)
+    pub async fn read_batch<T: DeserializeOwned>(
+        &mut self,
+        attempt: &Attempt,
+    ) -> Result<Option<Vec<T>>, ClientError> {
+        let chunk = attempt.read_chunk(&mut self.response).await?;
+        chunk.map(|chunk| self.decoder.decode_chunk(&chunk)).transpose()
     }
 }
 

@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_api::{
-    Advice, AdviceQuery, CheckQuery, ItemOutcome, JSON, NEXT_POSITION_HEADER, PaymentCheck,
-    PaymentResult, Problem, SubmitQuery, XML,
+    Advice, AdviceQuery, CheckQuery, JSON, NEXT_POSITION_HEADER, PaymentCheck, PaymentResult,
+    Problem, SubmitQuery, XML,
 };
 use serde::de::DeserializeOwned;
 
-use crate::client::decode_json;
+use crate::attempt::Attempt;
 use crate::failover::Routing;
-use crate::retry::Retries;
-use crate::transport::{RequestBody, format_target, parse_integer_header, read_body};
+use crate::fetch::{ItemFetch, Items};
+use crate::retry::{
+    ATTEMPT_TIMEOUT_MS, CallTimeout, Operation, RetryLoop, Step, WAIT_SILENCE_TIMEOUT,
+};
+use crate::transport::{RequestBody, format_target};
 use crate::{Client, ClientError};
 
 impl Client {
@@ -26,22 +29,16 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<PaymentResult>, ClientError> {
         let body = RequestBody { media_type: XML, bytes: messages.into() };
-        let mut retries = Retries::default();
-        let attempts = async {
-            loop {
-                let error = match self.send_messages(&body, &mut query).await {
-                    Ok(results) if results.iter().all(|it| it.state.satisfies(query.wait)) => {
-                        return Ok(results);
-                    }
-                    Ok(_) => ClientError::Connection("not every payment has finished".into()),
-                    Err(error) if error.is_transient() => error,
-                    Err(error) => return Err(error),
-                };
-                retries.wait_after_error(error).await;
-            }
-        };
-        let result = tokio::time::timeout(timeout, attempts).await;
-        result.unwrap_or_else(|_| Err(retries.into_timeout_error(timeout)))
+        query.timeout_ms = Some(query.timeout_ms.unwrap_or(u64::MAX).min(ATTEMPT_TIMEOUT_MS));
+        let mut retry_loop = RetryLoop::new(
+            &self.transport,
+            Routing::RoundRobin,
+            WAIT_SILENCE_TIMEOUT,
+            CallTimeout::Never,
+        );
+        let mut submission = MessageSubmission { body, query };
+        let result = tokio::time::timeout(timeout, retry_loop.run_operation(&mut submission)).await;
+        result.unwrap_or_else(|_| Err(retry_loop.create_timeout_error(timeout)))
     }
 
     /// Like [`Self::check_payments`].
@@ -62,30 +59,35 @@ impl Client {
         self.fetch_message_items(&format_target("/v1/advice", query), messages.into()).await
     }
 
-    /// Returns the gateway's results. It sets `query.as_of` once, if a payment was refused before the call.
-    async fn send_messages(
-        &self,
-        body: &RequestBody,
-        query: &mut SubmitQuery,
-    ) -> Result<Vec<PaymentResult>, ClientError> {
-        loop {
-            let (target, body) = (format_target("/v1/payments", query), Some(body.clone()));
-            let response =
-                self.transport.send_request(Routing::RoundRobin, &target, JSON, body).await?;
-            match parse_integer_header(&response, NEXT_POSITION_HEADER) {
-                Some(position) if query.as_of.is_none() => query.as_of = Some(position),
-                _ => return decode_json(&read_body(response).await?),
-            }
-        }
-    }
-
-    async fn fetch_message_items<T: DeserializeOwned>(
+    async fn fetch_message_items<T: DeserializeOwned + Send>(
         &self,
         target: &str,
         bytes: Bytes,
     ) -> Result<Vec<Result<T, Problem>>, ClientError> {
-        let outcomes: Vec<ItemOutcome<T>> =
-            self.fetch_json(target, Some(RequestBody { media_type: XML, bytes })).await?;
-        Ok(outcomes.into_iter().map(ItemOutcome::into_result).collect())
+        let fetch = ItemFetch::new(target, Items::<()>::Messages(bytes), |_| false);
+        self.run_read(fetch, WAIT_SILENCE_TIMEOUT).await
+    }
+}
+
+struct MessageSubmission {
+    body: RequestBody,
+    /// Its `as_of` is set once, if a payment was refused before the call.
+    query: SubmitQuery,
+}
+
+impl Operation for MessageSubmission {
+    type Output = Vec<PaymentResult>;
+
+    async fn advance(&mut self, attempt: &Attempt) -> Result<Step<Self::Output>, ClientError> {
+        let target = format_target("/v1/payments", &self.query);
+        let response = attempt.send_request(&target, JSON, Some(self.body.clone())).await?;
+        let next_position = response.parse_integer_header(NEXT_POSITION_HEADER);
+        if self.query.as_of.is_none() && next_position.is_some() {
+            self.query.as_of = next_position;
+            return Ok(Step::Progress);
+        }
+        let results: Vec<PaymentResult> = attempt.read_json(response).await?;
+        let is_done = results.iter().all(|it| it.state.satisfies(self.query.wait));
+        Ok(if is_done { Step::Done(results) } else { Step::Pending })
     }
 }

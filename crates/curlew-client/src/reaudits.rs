@@ -22,7 +22,7 @@ impl Client {
     }
 
     /// Returns the certificate of a re-audit verdict, without verifying it.
-    pub async fn get_reaudit_certificate<T: DeserializeOwned>(
+    pub async fn get_reaudit_certificate<T: DeserializeOwned + Send>(
         &self,
         query: &ReauditCertificateQuery,
     ) -> Result<T, ClientError> {

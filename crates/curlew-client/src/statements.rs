@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use curlew_api::{
-    PaymentStatus, Problem, ProblemKind, StatementCheck, StatementQuery, StatementRecord,
-    StatementResult,
+    PaymentStatus, ProblemKind, StatementCheck, StatementQuery, StatementRecord, StatementResult,
+    Status,
 };
 
-use crate::retry::{ATTEMPT_TIMEOUT_MS, Retries};
+use crate::attempt::Attempt;
+use crate::failover::Routing;
+use crate::retry::{
+    ATTEMPT_TIMEOUT_MS, CallTimeout, Operation, RetryLoop, Step, WAIT_SILENCE_TIMEOUT,
+};
 use crate::transport::{encode_json, format_target};
 use crate::{Client, ClientError};
 
@@ -21,7 +25,7 @@ impl Client {
     }
 
     /// Submits up to 1,024 `statements` and returns their results, in the same order, once each is
-    /// accepted or refused. After a lost connection, a gateway restart, a 429 or a 503, they are
+    /// accepted or refused. After a transient error, they are
     /// submitted again; the gateway recognizes those that it already has.
     ///
     /// The statements replace the revisions from before the call. No request of this call replaces a
@@ -34,67 +38,60 @@ impl Client {
         statements: &[StatementRecord],
         timeout: Duration,
     ) -> Result<Vec<StatementResult>, ClientError> {
-        let (mut retries, mut as_of) = (Retries::default(), None);
-        let attempts = async {
-            loop {
-                match self.send_statements(statements, &mut as_of).await {
-                    Ok(results) if results.len() != statements.len() => {
-                        let (actual, expected) = (results.len(), statements.len());
-                        return Err(ClientError::from_response(format!(
-                            "result count is {actual}, expected {expected}"
-                        )));
-                    }
-                    Ok(results)
-                        if results.iter().any(|result| result.status == PaymentStatus::Pending) =>
-                    {
-                        retries.last_error = None;
-                    }
-                    Err(error) if error.is_transient() || is_ambiguous(&error) => {
-                        retries.wait_after_error(error).await;
-                    }
-                    result => return result,
-                }
-            }
-        };
-        let result = tokio::time::timeout(timeout, attempts).await;
-        result.unwrap_or_else(|_| Err(retries.into_timeout_error(timeout)))
+        let timeout = CallTimeout::Total(timeout);
+        let mut retry_loop =
+            RetryLoop::new(&self.transport, Routing::Sticky, WAIT_SILENCE_TIMEOUT, timeout);
+        retry_loop.run_operation(&mut Filing { statements, as_of: None }).await
     }
+}
 
-    /// Sends `statements` once, and first reads `as_of` if it is `None`.
+struct Filing<'a> {
+    statements: &'a [StatementRecord],
+    as_of: Option<u64>,
+}
+
+impl Operation for Filing<'_> {
+    type Output = Vec<StatementResult>;
+
+    async fn advance(&mut self, attempt: &Attempt) -> Result<Step<Self::Output>, ClientError> {
+        if self.as_of.is_none() {
+            self.as_of = Some(read_next_position(attempt).await?);
+        }
+        let mut result = self.send_statements(attempt).await;
+        if result.as_ref().is_err_and(is_ambiguous) {
+            // The same rejection after this read shows that no later revision precedes the new value.
+            let next_position = read_next_position(attempt).await?;
+            result = self.send_statements(attempt).await;
+            if result.as_ref().is_err_and(is_ambiguous) {
+                self.as_of = Some(next_position);
+                return Ok(Step::Pending);
+            }
+        }
+        let results = result?;
+        ClientError::check_result_count(results.len(), self.statements.len())?;
+        let is_pending = results.iter().any(|result| result.status == PaymentStatus::Pending);
+        Ok(if is_pending { Step::Pending } else { Step::Done(results) })
+    }
+}
+
+impl Filing<'_> {
     async fn send_statements(
         &self,
-        statements: &[StatementRecord],
-        as_of: &mut Option<u64>,
+        attempt: &Attempt,
     ) -> Result<Vec<StatementResult>, ClientError> {
-        if as_of.is_none() {
-            *as_of = Some(self.read_next_position().await?);
-        }
-        let query = StatementQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS), as_of: *as_of };
-        let target = format_target("/v1/statements", &query);
-        let send = || self.fetch_json(&target, Some(encode_json(&statements)));
-        match send().await {
-            Err(error) if is_ambiguous(&error) => {
-                // The same rejection after this read shows that no later revision precedes the new value.
-                let next_position = self.read_next_position().await?;
-                let result = send().await;
-                if result.as_ref().is_err_and(is_ambiguous) {
-                    *as_of = Some(next_position);
-                }
-                result
-            }
-            result => result,
-        }
+        let query = StatementQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS), as_of: self.as_of };
+        let (target, body) =
+            (format_target("/v1/statements", &query), encode_json(&self.statements));
+        attempt.read_json(attempt.send_request(&target, "*/*", Some(body)).await?).await
     }
+}
 
-    async fn read_next_position(&self) -> Result<u64, ClientError> {
-        let status = self.get_status().await?;
-        if status.incomplete {
-            let detail = "the gateway may lack the ledger's latest block";
-            let problem = Box::new(Problem::new(ProblemKind::Unavailable, detail));
-            return Err(ClientError::Rejected { problem, retry_after: None });
-        }
-        Ok(status.next_position)
-    }
+async fn read_next_position(attempt: &Attempt) -> Result<u64, ClientError> {
+    let status: Status =
+        attempt.read_json(attempt.send_request("/v1/status", "*/*", None).await?).await?;
+    (!status.incomplete)
+        .then_some(status.next_position)
+        .ok_or_else(ClientError::from_incomplete_response)
 }
 
 /// Whether the gateway needs a later `as_of`, although it knows of no later balances.

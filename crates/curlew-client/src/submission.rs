@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_api::{
-    MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate, Problem,
-    SubmitQuery, Wait,
+    NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate, Problem, SubmitQuery,
+    Wait,
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use http::Response;
-use hyper::body::Incoming;
 use tokio::time::sleep;
 
+use crate::attempt::{Attempt, Response};
 use crate::failover::Routing;
 use crate::lines::LineReader;
-use crate::retry::Backoff;
-use crate::transport::{Transport, encode_json, format_target, parse_integer_header};
+use crate::retry::{
+    ATTEMPT_TIMEOUT_MS, CallTimeout, Operation, RetryLoop, Step, WAIT_SILENCE_TIMEOUT,
+};
+use crate::transport::{encode_json, format_target};
 use crate::{Client, ClientError};
 
 impl Client {
@@ -28,7 +29,7 @@ impl Client {
     ///
     /// An invalid payment or a conflict is refused with a [`PaymentUpdate::problem`], and affects no other.
     ///
-    /// After a lost connection, a gateway restart, a 429 or a 503, the unfinished payments are
+    /// After a transient error or a gateway restart, the unfinished payments are
     /// submitted again; the gateway recognizes those that it already has. Each change is reported
     /// once, and every index, also in a problem document, refers to `payments`.
     ///
@@ -58,17 +59,24 @@ impl Client {
     ) -> BoxStream<'static, Result<Vec<PaymentUpdate>, ClientError>> {
         let payments = payments.into();
         let submission = Submission {
-            transport: self.transport.clone(),
             wait,
             states: vec![None; payments.len()],
             unfinished_count: payments.len(),
             payments,
             as_of: None,
-            attempt: None,
-            backoff: Backoff::default(),
-            last_error: None,
+            request: None,
         };
-        stream::try_unfold((submission, get_start), move |(mut submission, get_start)| async move {
+        let retry_loop = RetryLoop::new(
+            &self.transport,
+            Routing::RoundRobin,
+            WAIT_SILENCE_TIMEOUT,
+            CallTimeout::Never,
+        );
+        stream::try_unfold((submission, retry_loop, get_start), move |mut state| async move {
+            let (submission, retry_loop, get_start) = &mut state;
+            if submission.unfinished_count == 0 {
+                return Ok(None);
+            }
             let expiry = async {
                 while let Some(remaining) = timeout.checked_sub(get_start().elapsed()) {
                     sleep(remaining).await;
@@ -76,16 +84,11 @@ impl Client {
             };
             let result = tokio::select! {
                 biased;
-                changes = submission.read_changes() => Some(changes),
+                changes = retry_loop.run_operation(submission) => Some(changes),
                 () = expiry => None,
             };
-            match result {
-                Some(changes) => Ok(changes?.map(|changes| (changes, (submission, get_start)))),
-                None => {
-                    let last_error = submission.last_error.map(Box::new);
-                    Err(ClientError::Timeout { timeout, last_error })
-                }
-            }
+            let changes = result.ok_or_else(|| retry_loop.create_timeout_error(timeout))??;
+            Ok((!changes.is_empty()).then_some((changes, state)))
         })
         .boxed()
     }
@@ -124,58 +127,39 @@ impl Client {
 }
 
 struct Submission {
-    transport: Arc<Transport>,
     wait: Wait,
     payments: Arc<[PaymentRecord]>,
     /// The furthest state of each payment; `None` until the gateway reports one.
     states: Vec<Option<PaymentState>>,
     unfinished_count: usize,
     as_of: Option<u64>,
-    attempt: Option<Attempt>,
-    backoff: Backoff,
-    last_error: Option<ClientError>,
+    request: Option<OpenRequest>,
 }
 
 /// One request in progress.
-struct Attempt {
+struct OpenRequest {
     /// For each payment of the request, its index in the submission.
     indices: Vec<usize>,
     reader: LineReader,
 }
 
-impl Submission {
-    /// Returns the next state changes, or `None` when every payment is finished.
-    async fn read_changes(&mut self) -> Result<Option<Vec<PaymentUpdate>>, ClientError> {
-        while self.unfinished_count > 0 {
-            match self.advance_attempt().await {
-                Ok(changes) if changes.is_empty() => {}
-                Ok(changes) => return Ok(Some(changes)),
-                Err(error) if error.is_transient() => {
-                    tracing::debug!(%error, self.unfinished_count, "submitting again");
-                    let delay = self.backoff.compute_delay(&error);
-                    self.last_error = Some(error);
-                    sleep(delay).await;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
-    }
+impl Operation for Submission {
+    /// The next state changes. There are none only if every payment is finished.
+    type Output = Vec<PaymentUpdate>;
 
-    /// Reads one chunk of the current attempt, which it starts if there is none.
-    async fn advance_attempt(&mut self) -> Result<Vec<PaymentUpdate>, ClientError> {
-        let mut attempt = match self.attempt.take() {
-            Some(attempt) => attempt,
-            None => self.start_attempt().await?,
+    /// Reads one chunk of the open request, which it starts if there is none.
+    async fn advance(&mut self, attempt: &Attempt) -> Result<Step<Self::Output>, ClientError> {
+        let mut request = match self.request.take() {
+            Some(request) => request,
+            None => self.start_request(attempt).await?,
         };
-        self.last_error = None;
-        let updates = attempt.reader.read_batch::<PaymentUpdate>().await?.ok_or_else(|| {
-            ClientError::Connection("the response ended before every payment finished".into())
-        })?;
+        let Some(updates) = request.reader.read_batch::<PaymentUpdate>(attempt).await? else {
+            return Ok(Step::Pending);
+        };
         let mut changes = Vec::with_capacity(updates.len());
         for mut update in updates {
             let PaymentUpdate { index, state, .. } = update;
-            let index = *attempt.indices.get(index).ok_or_else(|| {
+            let index = *request.indices.get(index).ok_or_else(|| {
                 ClientError::from_response(format!("payment index {index} is out of range"))
             })?;
             if self.record_state(index, state) {
@@ -183,33 +167,37 @@ impl Submission {
                 changes.push(PaymentUpdate { index, ..update });
             }
         }
-        self.attempt = Some(attempt);
-        Ok(changes)
+        self.request = Some(request);
+        let is_waiting = changes.is_empty() && self.unfinished_count > 0;
+        Ok(if is_waiting { Step::Progress } else { Step::Done(changes) })
     }
+}
 
-    async fn start_attempt(&mut self) -> Result<Attempt, ClientError> {
+impl Submission {
+    async fn start_request(&mut self, attempt: &Attempt) -> Result<OpenRequest, ClientError> {
         let indices: Vec<_> = (0..self.payments.len()).filter(|&i| !self.is_finished(i)).collect();
-        let mut response = self.send_payments(&indices).await?;
+        let mut response = self.send_payments(attempt, &indices).await?;
         // No refusal of these payments has been reported, so a new attempt contradicts no result.
-        let next_position = parse_integer_header(&response, NEXT_POSITION_HEADER);
+        let next_position = response.parse_integer_header(NEXT_POSITION_HEADER);
         if next_position > self.as_of {
             drop(response);
             self.as_of = next_position;
-            response = self.send_payments(&indices).await?;
+            response = self.send_payments(attempt, &indices).await?;
         }
-        Ok(Attempt { indices, reader: LineReader::new(response) })
+        Ok(OpenRequest { indices, reader: LineReader::new(response) })
     }
 
     async fn send_payments(
         &mut self,
+        attempt: &Attempt,
         indices: &[usize],
-    ) -> Result<Response<Incoming>, ClientError> {
+    ) -> Result<Response, ClientError> {
         let payments: Vec<_> = indices.iter().map(|&index| &self.payments[index]).collect();
-        let timeout_ms = Some(MAX_WAIT.as_millis() as u64);
+        let timeout_ms = Some(ATTEMPT_TIMEOUT_MS);
         let query =
             SubmitQuery { wait: self.wait, timeout_ms, as_of: self.as_of, ..Default::default() };
         let (target, body) = (format_target("/v1/payments", &query), encode_json(&payments));
-        self.transport.send_request(Routing::RoundRobin, &target, NDJSON, Some(body)).await
+        attempt.send_request(&target, NDJSON, Some(body)).await
     }
 
     fn is_finished(&self, index: usize) -> bool {

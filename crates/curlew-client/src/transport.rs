@@ -1,15 +1,15 @@
 //! Authenticated requests over HTTP/2 and TLS.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_api::{JSON, KEEP_ALIVE_INTERVAL, Problem, ProblemKind, RETRY_AFTER_MS_HEADER};
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
+use curlew_api::{JSON, KEEP_ALIVE_INTERVAL};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Scheme;
 use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -28,14 +28,13 @@ use crate::failover::{Endpoint, Endpoints};
 use crate::resolver::Resolver;
 use crate::{ClientConfig, ClientError};
 
-/// The limit for a response that is not a stream; the largest policy is several times smaller.
-const MAX_RESPONSE_BYTES: usize = 256 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// With several gateways, a paused one is given up within 2 s, so that a payment has time for a
-/// second attempt within 3 s.
-const FAILOVER_PING_INTERVAL: Duration = Duration::from_millis(300);
-const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1300);
+/// The addresses of a host share this time.
+const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Only ends a connection attempt that no request waits for. The requests have their own timeouts.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel ends a connection whose peer acknowledges nothing for this long, as after a loss of power.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
@@ -47,12 +46,36 @@ pub(crate) struct RequestBody {
     pub bytes: Bytes,
 }
 
+type Pool = legacy::Client<Connector, Full<Bytes>>;
+
+/// The two connections to one process, which are opened on demand.
+pub(crate) struct Pools {
+    pub requests: Pool,
+    pub probes: Pool,
+}
+
+impl Pools {
+    pub fn new(connector: &Connector) -> Arc<Self> {
+        let [requests, probes] = [(); 2].map(|()| {
+            legacy::Client::builder(TokioExecutor::new())
+                .timer(TokioTimer::new())
+                .http2_only(true)
+                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .build(connector.clone())
+        });
+        Arc::new(Self { requests, probes })
+    }
+}
+
 pub(crate) struct Transport {
-    pool: legacy::Client<Connector, Full<Bytes>>,
+    pub connector: Connector,
     pub endpoints: Endpoints,
     authorization: HeaderValue,
     /// The responses with status 429 so far.
     pub overload_count: AtomicU64,
+    /// The bytes in the bodies of the requests that have no response yet.
+    pub upload_byte_count: AtomicUsize,
 }
 
 impl Transport {
@@ -62,10 +85,6 @@ impl Transport {
         if let Some(url) = urls.clone().find(|url| !url.parse().is_ok_and(is_https)) {
             return Err(ClientError::Config(format!("url is {url:?}, expected https://HOST:PORT")));
         }
-        let (connect_timeout, ping_interval, ping_timeout) = match config.replica_urls.is_empty() {
-            true => (CONNECT_TIMEOUT, KEEP_ALIVE_INTERVAL, PING_TIMEOUT),
-            false => (FAILOVER_TIMEOUT, FAILOVER_PING_INTERVAL, FAILOVER_TIMEOUT),
-        };
         let token = read_text(&config.token_file)?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|error| ClientError::from_file(&config.token_file, error))?;
@@ -76,34 +95,30 @@ impl Transport {
         let mut tcp_connector = HttpConnector::new_with_resolver(Resolver::new(hosts));
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
-        tcp_connector.set_connect_timeout(Some(connect_timeout));
+        tcp_connector.set_connect_timeout(Some(TCP_CONNECT_TIMEOUT));
+        tcp_connector.set_keepalive(Some(KEEP_ALIVE_INTERVAL));
+        tcp_connector.set_keepalive_interval(Some(KEEP_ALIVE_INTERVAL));
+        #[cfg(target_os = "linux")]
+        tcp_connector.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT));
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(build_tls_config(config)?)
             .https_only()
             .enable_http2()
             .wrap_connector(tcp_connector);
-        let pool = legacy::Client::builder(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .http2_only(true)
-            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            // Pings detect a gateway that lost power, which closes no connection.
-            .http2_keep_alive_interval(ping_interval)
-            .http2_keep_alive_timeout(ping_timeout)
-            // The kernel accepts the connections of a paused process, whose handshake then hangs.
-            .build(Connector::new(Timeout::new(connector, connect_timeout)));
+        let connector = Connector::new(Timeout::new(connector, CONNECT_TIMEOUT));
         Ok(Self {
-            pool,
-            endpoints: Endpoints::new(urls),
+            endpoints: Endpoints::new(urls, || Pools::new(&connector)),
+            connector,
             authorization,
             overload_count: AtomicU64::new(0),
+            upload_byte_count: AtomicUsize::new(0),
         })
     }
 
-    /// Sends a POST request with `body`, or a GET request if there is none, and converts
-    /// an error status to [`ClientError::Rejected`].
+    /// Sends a POST request with `body`, or a GET request if there is none, without a timeout.
     pub async fn send_to(
         &self,
+        pool: &Pool,
         endpoint: &Endpoint,
         target: &str,
         accept: &'static str,
@@ -121,15 +136,13 @@ impl Transport {
         let request = builder
             .body(Full::new(body.map(|it| it.bytes).unwrap_or_default()))
             .map_err(|error| ClientError::Config(format!("request URL: {error}")))?;
-        match self.pool.request(request).await {
-            Ok(response) if response.status().is_success() => Ok(response),
-            Ok(response) => {
-                let is_overloaded = response.status() == StatusCode::TOO_MANY_REQUESTS;
-                self.overload_count.fetch_add(is_overloaded.into(), Ordering::Relaxed);
-                Err(read_rejection(response).await)
-            }
-            Err(error) => Err(ClientError::from_transport(&error)),
+        let response =
+            pool.request(request).await.map_err(|it| ClientError::from_transport(&it))?;
+        // A proxy gives these for a process that does not answer.
+        if ![StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT].contains(&response.status()) {
+            endpoint.liveness.record_answer();
         }
+        Ok(response)
     }
 }
 
@@ -149,32 +162,6 @@ fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, Clien
         .expect("aws-lc-rs supports the default TLS versions")
         .with_root_certificates(roots)
         .with_no_client_auth())
-}
-
-async fn read_rejection(response: Response<Incoming>) -> ClientError {
-    let status = response.status();
-    let retry_after = (parse_integer_header(&response, RETRY_AFTER_MS_HEADER)
-        .map(Duration::from_millis))
-    .or(parse_integer_header(&response, RETRY_AFTER.as_str()).map(Duration::from_secs));
-    let body = read_body(response).await.unwrap_or_default();
-    // A load balancer in front of the gateway responds without a problem document.
-    let problem = serde_json::from_slice(&body).unwrap_or_else(|_| Problem {
-        status: status.as_u16(),
-        title: status.canonical_reason().unwrap_or_default().into(),
-        ..Problem::new(ProblemKind::Other, "the response has no problem document")
-    });
-    ClientError::Rejected { problem: Box::new(problem), retry_after }
-}
-
-pub(crate) fn parse_integer_header(response: &Response<Incoming>, name: &str) -> Option<u64> {
-    response.headers().get(name)?.to_str().ok()?.parse().ok()
-}
-
-pub(crate) async fn read_body(response: Response<Incoming>) -> Result<Bytes, ClientError> {
-    match Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await {
-        Ok(body) => Ok(body.to_bytes()),
-        Err(error) => Err(ClientError::from_transport(&*error)),
-    }
 }
 
 pub(crate) fn format_target(path: &str, query: &impl Serialize) -> String {

@@ -1,21 +1,17 @@
 //! The verdict stream, with automatic resumption.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::{
-    INCOMPLETE_HEADER, KEEP_ALIVE_INTERVAL, NDJSON, Problem, ProblemKind, VerdictEvent,
-    VerdictStreamQuery,
-};
+use curlew_api::{KEEP_ALIVE_INTERVAL, NDJSON, VerdictEvent, VerdictStreamQuery};
 use foldhash::HashSet;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use tokio::time::{sleep, timeout};
 
+use crate::attempt::Attempt;
 use crate::failover::Routing;
 use crate::lines::LineReader;
-use crate::retry::Backoff;
-use crate::transport::{Transport, format_target};
+use crate::retry::{CallTimeout, Operation, RetryLoop, Step};
+use crate::transport::format_target;
 use crate::{Client, ClientError};
 
 const IDLE_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(6);
@@ -55,22 +51,28 @@ impl Client {
     ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
         let follower = Follower {
             requires_complete,
-            transports: [self].into_iter().chain(others).map(|it| it.transport.clone()).collect(),
             next_position: query.from,
             query,
             pending_positions: HashSet::default(),
             reader: None,
+            incomplete_reader: None,
         };
-        stream::try_unfold(follower, |mut follower| async move {
-            Ok(Some((follower.read_events().await?, follower)))
+        let mut retry_loop =
+            RetryLoop::new(&self.transport, Routing::Sticky, IDLE_TIMEOUT, CallTimeout::Never);
+        retry_loop.add_transports(others.into_iter().map(|it| it.transport.clone()));
+        stream::try_unfold((follower, retry_loop), |(mut follower, mut retry_loop)| async move {
+            loop {
+                let events = retry_loop.run_operation(&mut follower).await?;
+                if !events.is_empty() {
+                    return Ok(Some((events, (follower, retry_loop))));
+                }
+            }
         })
         .boxed()
     }
 }
 
 struct Follower {
-    /// The first is in use.
-    transports: Vec<Arc<Transport>>,
     requires_complete: bool,
     /// `query.from` is the last cursor.
     query: VerdictStreamQuery,
@@ -79,47 +81,52 @@ struct Follower {
     /// The positions that were reported only as pending.
     pending_positions: HashSet<u64>,
     reader: Option<LineReader>,
+    /// The first stream of the round from a process that may be behind.
+    incomplete_reader: Option<LineReader>,
+}
+
+impl Operation for Follower {
+    type Output = Vec<VerdictEvent>;
+
+    async fn advance(&mut self, attempt: &Attempt) -> Result<Step<Self::Output>, ClientError> {
+        self.read_events(attempt).await.inspect_err(|error| {
+            if error.is_transient() {
+                tracing::warn!(%error, cursor = self.query.from, "resuming the verdict stream");
+            }
+        })
+    }
+
+    fn take_fallback(&mut self) -> Option<Self::Output> {
+        self.reader = Some(self.incomplete_reader.take()?);
+        Some(Vec::new())
+    }
 }
 
 impl Follower {
-    async fn read_events(&mut self) -> Result<Vec<VerdictEvent>, ClientError> {
-        let mut backoff = Backoff::default();
-        loop {
-            let result = timeout(IDLE_TIMEOUT, self.read_chunk()).await;
-            let idle_error = ClientError::Timeout { timeout: IDLE_TIMEOUT, last_error: None };
-            match result.unwrap_or(Err(idle_error)) {
-                Ok(events) if events.is_empty() => {}
-                Ok(events) => return Ok(events),
-                Err(error) if error.is_transient() => {
-                    tracing::warn!(%error, cursor = self.query.from, "resuming the verdict stream");
-                    self.transports.rotate_left(1);
-                    sleep(backoff.compute_delay(&error)).await;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    async fn read_chunk(&mut self) -> Result<Vec<VerdictEvent>, ClientError> {
+    async fn read_events(
+        &mut self,
+        attempt: &Attempt,
+    ) -> Result<Step<Vec<VerdictEvent>>, ClientError> {
         let mut reader = match self.reader.take() {
             Some(reader) => reader,
             None => {
                 let target = format_target("/v1/verdicts/stream", &self.query);
-                let response =
-                    self.transports[0].send_request(Routing::Sticky, &target, NDJSON, None).await?;
-                if self.requires_complete && response.headers().contains_key(INCOMPLETE_HEADER) {
-                    let detail = "the gateway may lack the ledger's latest block";
-                    let problem = Problem::new(ProblemKind::Unavailable, detail).into();
-                    return Err(ClientError::Rejected { problem, retry_after: None });
+                let response = attempt.send_request(&target, NDJSON, None).await?;
+                if response.is_incomplete() {
+                    if self.requires_complete {
+                        return Err(ClientError::from_incomplete_response());
+                    }
+                    self.incomplete_reader.get_or_insert(LineReader::new(response));
+                    return Ok(Step::Incomplete);
                 }
                 LineReader::new(response)
             }
         };
         let ended = || ClientError::Connection("the verdict stream ended".into());
-        let mut events = reader.read_batch().await?.ok_or_else(ended)?;
-        self.reader = Some(reader);
+        let mut events = reader.read_batch(attempt).await?.ok_or_else(ended)?;
+        (self.reader, self.incomplete_reader) = (Some(reader), None);
         events.retain_mut(|event| self.record_event(event));
-        Ok(events)
+        Ok(Step::Done(events))
     }
 
     /// Removes from `event` a transaction that a resumed stream repeats, and returns whether the

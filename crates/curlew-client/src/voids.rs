@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use curlew_api::{Finality, PaymentSelector, Problem, VoidQuery, VoidResult};
 
-use crate::retry::{ATTEMPT_TIMEOUT_MS, Retries};
+use crate::failover::Routing;
+use crate::fetch::{ItemFetch, Items};
+use crate::retry::{CallTimeout, RetryLoop};
 use crate::transport::format_target;
 use crate::{Client, ClientError};
+
+/// How long a process holds a void. The next may have the ledger, and the void window is short.
+const HOLD_TIMEOUT_MS: u64 = 1000;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Voids up to 4,096 `payment_ids`, whether they are accepted, pending, refused or unknown. It returns once
@@ -29,35 +35,13 @@ impl Client {
         selectors: &[&PaymentSelector],
         timeout: Duration,
     ) -> Result<Vec<Result<VoidResult, Problem>>, ClientError> {
-        let query = VoidQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS) };
+        let query = VoidQuery { timeout_ms: Some(HOLD_TIMEOUT_MS) };
         let target = format_target("/v1/payments/void", &query);
-        let is_transient = |problem: &Problem| matches!(problem.status, 429 | 503);
-        let mut retries = Retries::default();
-        let attempts = async {
-            loop {
-                match self.fetch_items::<VoidResult>(&target, selectors).await {
-                    Ok(results)
-                        if results.iter().flatten().any(|it| it.finality == Finality::Voidable) =>
-                    {
-                        retries.last_error = None;
-                    }
-                    Ok(results)
-                        if results.iter().any(|it| it.as_ref().is_err_and(is_transient)) =>
-                    {
-                        let problem =
-                            results.into_iter().filter_map(Result::err).find(is_transient);
-                        let problem = Box::new(problem.expect("an item has one"));
-                        let error = ClientError::Rejected { problem, retry_after: None };
-                        retries.wait_after_error(error).await;
-                    }
-                    Err(error) if error.is_transient() => {
-                        retries.wait_after_error(error).await;
-                    }
-                    result => return result,
-                }
-            }
-        };
-        let result = tokio::time::timeout(timeout, attempts).await;
-        result.unwrap_or_else(|_| Err(retries.into_timeout_error(timeout)))
+        let is_pending = |result: &VoidResult| result.finality == Finality::Voidable;
+        let mut fetch = ItemFetch::new(&target, Items::Array(selectors), is_pending);
+        let timeout = CallTimeout::Total(timeout);
+        let mut retry_loop =
+            RetryLoop::new(&self.transport, Routing::Sticky, SILENCE_TIMEOUT, timeout);
+        retry_loop.run_operation(&mut fetch).await
     }
 }

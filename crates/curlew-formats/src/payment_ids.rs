@@ -6,7 +6,7 @@ use curlew_rules::{check_payment_id, is_rounded_number};
 
 use crate::InputError;
 use crate::source::{NOT_UTF8, Source};
-use crate::table::{Header, ROUNDED_NUMBER, Table, unescape_spreadsheet_text};
+use crate::table::{Header, ROUNDED_NUMBER, Row, Table, unescape_spreadsheet_text};
 
 /// Returns the id of each line of `reader` that is not blank, with its padding.
 pub fn read_payment_ids<'a>(
@@ -39,7 +39,8 @@ pub fn read_payment_keys(reader: impl Read + Send) -> Result<Vec<PaymentKey>, In
     let source = Source::decode_text(reader)?;
     let header = Header::find(&source, &COLUMNS)?;
     let indices = header.get_indices(COLUMNS)?;
-    let (mut table, mut keys) = (Table::new(source, header)?, Vec::new());
+    let is_key = |row: Row| indices.iter().all(|&index| !row.get(index).is_empty());
+    let (mut table, mut keys) = (Table::with_record_predicate(source, header, is_key)?, Vec::new());
     while let Some(key) = table.read_row(|row| {
         let [member, payment_id] =
             indices.map(|index| unescape_spreadsheet_text(row.get(index)).to_owned());
@@ -61,5 +62,17 @@ fn parse_id(line: &str) -> String {
     match quoted.filter(|text| !text.replace("\"\"", "").contains('"')) {
         Some(text) => unescape_spreadsheet_text(text).replace("\"\"", "\""),
         None => unescape_spreadsheet_text(line).to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_above_the_header_is_an_error_and_a_title_is_not() {
+        let error = read_payment_keys(&b"m01,a\nmember,payment_id\nm01,b\n"[..]).unwrap_err();
+        assert!(error.to_string().contains("precedes the header"), "{error}");
+        assert_eq!(read_payment_keys(&b"Voids,\nmember,payment_id\nm01,b\n"[..]).unwrap().len(), 1);
     }
 }

@@ -52,7 +52,7 @@ impl BodyReader {
             let detail = format!("expected `Content-Type: {JSON}`");
             return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
         }
-        let (bytes, _permit) = self.read_bytes(request).await?;
+        let (bytes, _permit) = self.read_frames(request.into_body()).await?;
         let text = String::from_utf8(bytes).map_err(|error| {
             ApiError::new(ProblemKind::MalformedRequest, format!("the body is not UTF-8: {error}"))
         })?;
@@ -67,17 +67,8 @@ impl BodyReader {
             return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
         }
         let charset = parse_charset(&request);
-        let (bytes, _permit) = self.read_bytes(request).await?;
+        let (bytes, _permit) = self.read_frames(request.into_body()).await?;
         Ok(PaymentBody::Xml(XmlBody { bytes, charset: charset?, _permit }))
-    }
-
-    async fn read_bytes(&self, request: Request) -> Result<ReservedBytes, ApiError> {
-        let result =
-            tokio::time::timeout(self.timeout, self.read_frames(request.into_body())).await;
-        result.map_err(|_| {
-            let detail = format!("the body was incomplete after {:?}", self.timeout);
-            ApiError::new(ProblemKind::RequestTimeout, detail)
-        })?
     }
 
     /// Discards the body of `request` in the background, within the size and time limits. An unread body
@@ -92,7 +83,13 @@ impl BodyReader {
         let mut reserved_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut permit = self.reserve_memory(0, reserved_length)?;
         let mut bytes = Vec::with_capacity(reserved_length);
-        while let Some(frame) = body.frame().await {
+        let create_timeout_error = |_| {
+            let detail = format!("no byte of the body has arrived for {:?}", self.timeout);
+            ApiError::new(ProblemKind::RequestTimeout, detail)
+        };
+        while let Some(frame) =
+            tokio::time::timeout(self.timeout, body.frame()).await.map_err(create_timeout_error)?
+        {
             let frame = frame.map_err(|error| {
                 ApiError::new(ProblemKind::MalformedRequest, format!("unreadable body: {error}"))
             })?;

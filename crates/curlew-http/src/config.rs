@@ -61,7 +61,7 @@ pub struct Limits {
     pub verdict_stream_count: usize,
     /// The most bytes in all request bodies that are being read or parsed. Further bodies get 429.
     pub buffered_body_bytes: usize,
-    /// The time within which a request body must arrive, or it gets 408.
+    /// The longest silence within a request body, after which it gets 408.
     pub body_timeout: Duration,
     /// The time within which the backend must return from a call, or the request gets 503.
     pub backend_timeout: Duration,

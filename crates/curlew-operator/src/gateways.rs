@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use curlew_client::{Client, ClientConfig};
+use curlew_client::{Client, ClientConfig, ClientError};
 use curlew_messages::Network;
 use curlew_messages::roster::{MemberRecord, Status};
 use curlew_rules::{MemberDirectory, MemberId};
@@ -17,6 +17,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a read waits for a gateway that is current, so that a short stall does not fail it.
 const RECENCY_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The [retry timeout](Client::with_retry_timeout) of a caller that has its own wait, or of a gateway that is known
+/// to lack the ledger. It covers a failure of a connection or a proxy, but no 503 of the gateway.
+pub const SHORT_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a gateway marks a response as `incomplete`.
 pub const INCOMPLETE_CAUSE: &str =
@@ -66,12 +70,16 @@ impl<C: Cluster> Gateways<C> {
         })
     }
 
-    /// Loads the credentials in `config_files`, and asks the first gateway for the membership.
-    pub async fn from_configs(config_files: &[PathBuf]) -> anyhow::Result<Self> {
+    /// Loads the credentials in `config_files`, and asks the first gateway for the membership. The clients get
+    /// `retry_timeout`.
+    pub async fn from_configs(
+        config_files: &[PathBuf],
+        retry_timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let clients: Vec<_> =
             config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
         let first_client = clients.first().context("no client configuration")?;
-        let list = first_client.list_known_members().await?;
+        let list = first_client.with_retry_timeout(retry_timeout).list_known_members().await?;
         let members = MemberDirectory::new(list.members)?;
         let mut gateways = Self {
             clients: vec![None; members.member_count()],
@@ -85,7 +93,19 @@ impl<C: Cluster> Gateways<C> {
             let member = gateways.find_member(client.get_member())?;
             gateways.clients[usize::from(member.0)] = Some(client);
         }
+        gateways.set_retry_timeout(if list.incomplete {
+            SHORT_RETRY_TIMEOUT
+        } else {
+            retry_timeout
+        });
         Ok(gateways)
+    }
+
+    /// Sets the [retry timeout](Client::with_retry_timeout) of every client.
+    pub fn set_retry_timeout(&mut self, retry_timeout: Duration) {
+        for client in self.clients.iter_mut().flatten() {
+            *client = client.with_retry_timeout(retry_timeout);
+        }
     }
 
     /// Loads the credentials in `config_files` without a request, so [`Self::members`] has only their members,
@@ -193,17 +213,34 @@ impl<C: Cluster> Gateways<C> {
     }
 
     async fn select_reader_within(&self, timeout: Duration) -> anyhow::Result<Client> {
-        let deadline = Instant::now() + timeout;
+        let (start, is_sole) = (Instant::now(), self.get_only_member().is_some());
         let results = loop {
             let results = join_all(self.iter_clients().map(async |client| {
                 // The client tries each of the member's processes before it returns an incomplete status.
                 let status_timeout = STATUS_TIMEOUT * client.count_gateways() as u32;
-                let status = tokio::time::timeout(status_timeout, client.get_status()).await??;
+                let status = match is_sole {
+                    true => client.get_status().await?,
+                    // One that is down must not delay the choice of another.
+                    false => {
+                        let client = client.with_retry_timeout(Duration::ZERO);
+                        tokio::time::timeout(status_timeout, client.get_status()).await??
+                    }
+                };
                 anyhow::Ok(((!status.incomplete, status.ledger_height), client))
             }))
             .await;
             let is_current = results.iter().flatten().map(|((is_current, _), _)| *is_current).max();
-            if is_current != Some(false) || Instant::now() >= deadline {
+            let is_transient =
+                |error: &anyhow::Error| error.downcast_ref().is_none_or(ClientError::is_transient);
+            let may_recover = !is_sole
+                && self.cluster.is_none()
+                && results.iter().any(|result| result.as_ref().is_err_and(is_transient));
+            let wait = match is_current {
+                Some(false) => timeout,
+                None if may_recover => Client::RETRY_TIMEOUT,
+                _ => Duration::ZERO,
+            };
+            if start.elapsed() >= wait {
                 break results;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -211,8 +248,10 @@ impl<C: Cluster> Gateways<C> {
         let reader = results.iter().flatten().max_by_key(|(progress, client)| {
             (self.leavers.iter().all(|name| name != client.get_member()), progress)
         });
-        if let Some(&(_, client)) = reader {
-            return Ok(client.clone());
+        match reader {
+            Some(((true, _), client)) => return Ok((*client).clone()),
+            Some((_, client)) => return Ok(client.with_retry_timeout(SHORT_RETRY_TIMEOUT)),
+            None => {}
         }
         let error = results.into_iter().find_map(Result::err).unwrap_or(anyhow!("no members"));
         Err(error.context(match self.cluster {

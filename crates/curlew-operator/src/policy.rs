@@ -285,6 +285,7 @@ pub async fn change_policy(
 pub async fn wait_for_gateways(cluster: Option<&impl Cluster>, version: u64) -> anyhow::Result<()> {
     let Some(gateways) = cluster.map(Cluster::open_gateways).transpose()? else { return Ok(()) };
     let waits = gateways.iter_clients().map(async |client| {
+        let client = client.with_retry_timeout(Duration::ZERO);
         while client.get_status().await.is_ok_and(|status| status.policy_version < version) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -26,6 +26,7 @@ use curlew_operator::{campaigns, day_phases, deployment, output, progress};
 
 mod gateways {
     pub use curlew_devnet::Gateways;
+    pub use curlew_operator::gateways::SHORT_RETRY_TIMEOUT;
 }
 
 mod operators {

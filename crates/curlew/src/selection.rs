@@ -61,6 +61,7 @@ async fn send_compared_ids<T>(
     selectors: &[&PaymentSelector],
     send_request: impl AsyncFn(&[&PaymentSelector]) -> ItemResults<T>,
 ) -> ItemResults<T> {
+    let client = client.with_retry_timeout(COMPARISON_TIMEOUT);
     let payment_ids = Vec::from_iter(selectors.iter().map(|it| it.get_payment_id()));
     let (mut indices, mut records) = (Vec::new(), Vec::new());
     for (index, lookup) in client.get_payments(&payment_ids).await?.into_iter().enumerate() {

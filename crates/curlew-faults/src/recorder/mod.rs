@@ -173,6 +173,9 @@ impl Recorder {
         cheaters: Vec<String>,
         LoadOptions { seed, size_class, .. }: LoadOptions,
     ) -> anyhow::Result<Self> {
+        // The history records each read with its own failure.
+        let clients =
+            Vec::from_iter(clients.iter().map(|it| it.with_retry_timeout(Duration::ZERO)));
         let reader = clients.first().context("a recording needs at least one client")?;
         let genesis: Genesis = reader.get_genesis().await?;
         let members = genesis.create_member_directory()?;

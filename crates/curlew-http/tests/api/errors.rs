@@ -142,6 +142,20 @@ async fn incomplete_body_gets_408() {
 }
 
 #[tokio::test]
+async fn body_that_keeps_arriving_outlasts_the_body_timeout() {
+    let body_timeout = Duration::from_secs(3);
+    let fixture = Fixture::start_with_limits(Limits { body_timeout, ..Limits::default() }).await;
+    let chunks = stream::iter(["["].into_iter().chain([" "; 80]).chain(["]"])).then(
+        move |chunk| async move {
+            tokio::time::sleep(body_timeout / 60).await;
+            Ok::<_, std::io::Error>(chunk)
+        },
+    );
+    let response = fixture.build_post("/v1/payments", Body::wrap_stream(chunks)).send().await;
+    assert_eq!(response.unwrap().status(), 200);
+}
+
+#[tokio::test]
 async fn streams_occupy_limits_until_closed() {
     for limits in [
         Limits { request_count: 1, ..Limits::default() },

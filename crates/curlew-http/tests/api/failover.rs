@@ -11,7 +11,8 @@ use crate::support::*;
 /// Returns a client whose first gateway has `first_url`, and whose second is that of `fixture`.
 fn create_client(fixture: &Fixture, first_url: &str) -> Client {
     let (url, config) = (first_url.to_owned(), fixture.client_config.clone());
-    Client::new(&ClientConfig { replica_urls: vec![config.url.clone()], url, ..config }).unwrap()
+    let config = ClientConfig { replica_urls: vec![config.url.clone()], url, ..config };
+    Client::new(&config).unwrap().with_retry_timeout(std::time::Duration::ZERO)
 }
 
 async fn submit_separately(client: &Client, payment_count: usize) {

@@ -70,7 +70,7 @@ impl Fixture {
             config.listen_address
         );
         let client_config = ClientConfig::load(write_file("client.toml", &client_file)).unwrap();
-        let client = Client::new(&client_config).unwrap();
+        let client = Client::new(&client_config).unwrap().with_retry_timeout(Duration::ZERO);
         Self { backend, config, client_config, client, token, server: Some(server), directory }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{ArgGroup, Args};
+use curlew_client::Client;
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_crypto::PublicKey;
 use curlew_formats::{
@@ -70,11 +71,21 @@ impl TargetArguments {
 
     /// Loads the credentials.
     pub async fn open_gateways(&self) -> anyhow::Result<Gateways> {
+        self.open_gateways_with_retries(Client::RETRY_TIMEOUT).await
+    }
+
+    /// Like [`Self::open_gateways`], with this [retry timeout](Client::with_retry_timeout).
+    pub async fn open_gateways_with_retries(
+        &self,
+        retry_timeout: Duration,
+    ) -> anyhow::Result<Gateways> {
         if self.cluster.is_some() {
-            return self.load_own_gateways();
+            let mut gateways = self.load_own_gateways()?;
+            gateways.set_retry_timeout(retry_timeout);
+            return Ok(gateways);
         }
         self.reject_operator_config()?;
-        Gateways::from_configs(&self.config).await
+        Gateways::from_configs(&self.config, retry_timeout).await
     }
 
     /// Like [`Self::open_gateways`], without a request. With `--config`, it knows only those members.

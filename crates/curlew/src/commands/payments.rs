@@ -15,7 +15,7 @@ use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
 use super::statement::{DayArguments, print_balances};
-use crate::gateways::Gateways;
+use crate::gateways::{Gateways, SHORT_RETRY_TIMEOUT};
 use crate::output::{Cell, Format, RowWriter, to_milliseconds};
 use crate::payment_file::{FileSummary, PaymentFile};
 use crate::refusals::RefusalCounts;
@@ -71,7 +71,8 @@ pub async fn run_submit(arguments: SubmitArguments, format: Format) -> anyhow::R
         "{} holds balances, expected payments; `curlew statement submit` takes balances",
         file.path().display()
     );
-    let open_gateways = async || arguments.target.open_gateways().await;
+    let open_gateways =
+        async || arguments.target.open_gateways_with_retries(SHORT_RETRY_TIMEOUT).await;
     let mut gateways = retry_request(arguments.timeout, open_gateways).await?;
     if gateways.check_members().is_err() && !is_repetition(&gateways, &file).await {
         gateways.wait_for_members(arguments.timeout).await?;

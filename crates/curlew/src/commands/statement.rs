@@ -78,7 +78,9 @@ pub async fn run_statement_command(
     let StatementCommand::Submit(SubmitArguments { file, target, member, days, timeout, dry_run }) =
         command;
     let file = file.open_file()?;
-    let gateways = retry_request(timeout, async || target.open_gateways().await).await?;
+    let open_gateways =
+        async || target.open_gateways_with_retries(timeout.min(Client::RETRY_TIMEOUT)).await;
+    let gateways = retry_request(timeout, open_gateways).await?;
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let content = read_file(&file, member.as_deref().or(own_name), days.date)?;
     if let Some(member) = member

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
 use crate::bulk::send_by_member;
-use crate::gateways::Gateways;
+use crate::gateways::{Gateways, SHORT_RETRY_TIMEOUT};
 use crate::output::{Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::selection::{SelectedRow, send_selectors};
@@ -38,7 +38,8 @@ pub struct VoidArguments {
 type RowChunks = LocalBoxStream<'static, anyhow::Result<Vec<SelectedRow>>>;
 
 pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Result<()> {
-    let (file, gateways) = (arguments.file.open_file()?, arguments.target.load_own_gateways()?);
+    let (file, mut gateways) = (arguments.file.open_file()?, arguments.target.load_own_gateways()?);
+    gateways.set_retry_timeout(SHORT_RETRY_TIMEOUT);
     let chunks = read_rows(&file, &gateways, arguments.timeout).await?;
     let void_rows = async |client: &Client, rows: Vec<&SelectedRow>| {
         let send = async |it: &[&_]| client.void_selected_payments(it, arguments.timeout).await;

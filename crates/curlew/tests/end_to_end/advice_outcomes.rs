@@ -109,6 +109,24 @@ fn revert_is_a_loss_although_every_ledger_node_has_lost_its_counters() {
 }
 
 #[test]
+fn command_and_api_share_a_key_that_ends_in_a_number() {
+    let cluster = TestCluster::start(1);
+    let (advices, client) = (create_advices(&cluster, 3), cluster.create_client("m02"));
+    let verify_by_api = |advice: &Value, key| {
+        let advice = serde_json::from_value(advice.clone()).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(client.verify_advices(&[&advice], key)).unwrap().remove(0).unwrap();
+    };
+    verify_with_key(&cluster, &advices[0], "MSG/17").expect_success();
+    verify_by_api(&advices[0], "MSG/17");
+    // Release 0.4.0 of the command sent the second key.
+    for (advice, key) in advices[1..].iter().zip(["MSG/17", "MSG/17/0"]) {
+        verify_by_api(advice, key);
+        verify_with_key(&cluster, advice, "MSG/17").expect_success();
+    }
+}
+
+#[test]
 fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     let cluster = TestCluster::start(1);
     let (advices, receiver) = (create_advices(&cluster, 4), get_node(&cluster, "m02"));

@@ -8,6 +8,7 @@ mod approvals;
 mod bad_input;
 mod certificates;
 mod check;
+mod client_faults;
 mod cluster;
 mod compliance;
 mod data_directories;

@@ -16,6 +16,7 @@ fn run_script(cluster: &TestCluster, script: &str, arguments: &[&str]) -> String
 }
 
 #[test]
+#[ignore = "needs Python; .ci/run runs it"]
 fn schemas_match_the_openapi_document_and_the_example_closes_a_day_after_a_failover() {
     let cluster = TestCluster::create();
     let up = TestCluster::format_up_arguments(1);

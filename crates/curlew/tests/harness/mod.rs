@@ -172,9 +172,12 @@ impl TestCluster {
         cluster
     }
 
+    /// Returns a client whose reads try each process once.
     pub fn create_client(&self, member: &str) -> Client {
         let config_file = self.open_cluster().layout().client_config_file(member);
-        Client::new(&ClientConfig::load(config_file).unwrap()).unwrap()
+        Client::new(&ClientConfig::load(config_file).unwrap())
+            .unwrap()
+            .with_retry_timeout(Duration::ZERO)
     }
 
     /// Writes skewed payments to the file `name`; `options` go to `curlew generate`.

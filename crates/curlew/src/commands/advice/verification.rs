@@ -202,30 +202,48 @@ impl Delivery {
         chunk_index: usize,
         advices: &[&Advice],
     ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
-        // Without a suffix, the key `a/0` would equal the former key of `a`.
-        let has_index =
-            self.key.rsplit_once('/').is_some_and(|(_, it)| it.parse::<usize>().is_ok());
-        let key = format!("{}{}", self.key, if has_index { "/0" } else { "" });
         let create_query = |key| AdviceVerificationQuery {
             idempotency_key: Some(key),
             allow_unbound_id: self.allow_unbound_id,
         };
-        let mut results = client.verify_advices_with_query(advices, &create_query(key)).await?;
-        // The advice logs have this key for what release 0.2.0 of the command accepted.
-        let former_key = format!("{}/{chunk_index}", self.key);
-        let (replays, targets): (Vec<&Advice>, Vec<_>) =
-            (advices.iter().copied().zip(&mut results))
-                .filter(|(_, result)| {
-                    result.as_ref().is_err_and(|it| it.kind == ProblemKind::AdviceReplayed)
-                })
-                .unzip();
-        if !self.is_key_new && !replays.is_empty() {
-            let former_results =
-                client.verify_advices_with_query(&replays, &create_query(former_key)).await?;
-            let receipts = targets.into_iter().zip(former_results).filter(|(_, it)| it.is_ok());
-            receipts.for_each(|(target, receipt)| *target = receipt);
+        let mut results =
+            client.verify_advices_with_query(advices, &create_query(self.key.clone())).await?;
+        let is_replay = |result: &Result<_, Problem>| {
+            result.as_ref().is_err_and(|it| it.kind == ProblemKind::AdviceReplayed)
+        };
+        if self.is_key_new || !results.iter().any(is_replay) {
+            return Ok(results);
+        }
+        for (former_key, end_position) in self.list_former_keys(client, chunk_index).await? {
+            let (replays, targets): (Vec<&Advice>, Vec<_>) =
+                (advices.iter().copied().zip(&mut results))
+                    .filter(|(advice, result)| is_replay(result) && advice.position < end_position)
+                    .unzip();
+            if !replays.is_empty() {
+                let former_results =
+                    client.verify_advices_with_query(&replays, &create_query(former_key)).await?;
+                let receipts = targets.into_iter().zip(former_results).filter(|(_, it)| it.is_ok());
+                receipts.for_each(|(target, receipt)| *target = receipt);
+            }
         }
         Ok(results)
+    }
+
+    /// Returns what earlier releases of the command sent for this key, and the advice logs therefore have. Each
+    /// comes with the position from which on it can only be the key of another delivery.
+    async fn list_former_keys(
+        &self,
+        client: &Client,
+        chunk_index: usize,
+    ) -> Result<Vec<(String, u64)>, ClientError> {
+        // Release 0.2.0 added the index of the chunk.
+        let end_position = client.get_status().await?.first_revised_position.unwrap_or(u64::MAX);
+        let mut keys = vec![(format!("{}/{chunk_index}", self.key), end_position)];
+        // Releases 0.3.0 and 0.4.0 added a suffix to a key that ends like those.
+        if self.key.rsplit_once('/').is_some_and(|(_, it)| it.parse::<usize>().is_ok()) {
+            keys.push((format!("{}/0", self.key), u64::MAX));
+        }
+        Ok(keys)
     }
 }
 
