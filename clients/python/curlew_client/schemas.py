@@ -19,6 +19,7 @@ class Problem(TypedDict):
 class PaymentRecord(TypedDict):
     address_lines: NotRequired[list[str]]
     address_words: NotRequired[list[str]]
+    other_address_lines: NotRequired[list[str]]
     allow_larger_size_class: NotRequired[bool]
     amount: str
     counterparty: str
@@ -147,6 +148,7 @@ class PaymentCheck(TypedDict):
     sanctions: Verdict
     sanctions_match: NotRequired[SanctionsMatch | None]
     unstored_key_count: int
+    upgraded_key_count: NotRequired[int | None]
 
 class PaymentCheckOutcome(TypedDict):
     problem: NotRequired[Problem]

@@ -36,6 +36,9 @@ pub struct PaymentCheck {
     /// `Castillo S.A.` is.
     pub ambiguous_fields: Vec<String>,
     /// The readings of the parties that do not fit in the payment's size class. The first verdict covers
-    /// them, and a re-audit does not.
+    /// them, and a re-audit does not. From member version 5 on, all of them are unlikely ones.
     pub unstored_key_count: u64,
+    /// Present if the payment fits in its size class only until member version 5: the keys that it then needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgraded_key_count: Option<u64>,
 }

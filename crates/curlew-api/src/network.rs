@@ -24,6 +24,9 @@ pub struct Status {
     pub suspended_auditors: Vec<String>,
     /// The number of this member's payments that are neither accepted nor refused.
     pub pending_payment_count: u64,
+    /// The protocol version that the gateways follow. A gateway of release 0.4.0 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_version: Option<u8>,
     /// The payments before this position may be those of release 0.2.0 or earlier. It is 0 in a new
     /// network, and null for a few blocks after an upgrade.
     pub first_revised_position: Option<u64>,

@@ -27,9 +27,9 @@ pub use member_codes::{MemberCodes, read_member_codes};
 pub use payment_ids::{PaymentKey, read_payment_ids, read_payment_keys};
 pub use payments::{
     ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, LocatedPayment, ORIGINAL_ID_COLUMN,
-    PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader, PaymentWriter,
-    REFERENCES_COLUMN, format_former_fields, format_list_cell, read_payment_messages,
-    read_payments, validate_new_row,
+    OTHER_LINES_COLUMN, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader,
+    PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell,
+    read_payment_messages, read_payments, validate_new_row,
 };
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, MatchAssumption, SanctionsList,

@@ -9,7 +9,8 @@ use std::io::Read;
 
 pub use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
 pub use csv_reader::{
-    ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, PAYMENT_COLUMNS, REFERENCES_COLUMN, validate_new_row,
+    ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, OTHER_LINES_COLUMN, PAYMENT_COLUMNS,
+    REFERENCES_COLUMN, validate_new_row,
 };
 pub use csv_writer::PaymentWriter;
 use curlew_rules::{PaymentRecord, is_uetr_id};

@@ -27,6 +27,7 @@ fn customer_transfer_has_the_settled_amount_and_every_party() {
         allow_larger_size_class: false,
         address_lines: Vec::new(),
         address_words: Vec::new(),
+        other_address_lines: Vec::new(),
         payment_id: "MSG-7/NOTPROVIDED".into(),
         member: "ALFADEFF".into(),
         counterparty: "BETAGB2L".into(),

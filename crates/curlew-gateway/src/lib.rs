@@ -161,6 +161,13 @@ impl Gateway {
         self
     }
 
+    /// Sets the latest protocol version of each connected process of this member.
+    pub fn set_replica_versions(&mut self, versions: &[(NodeId, u8)]) {
+        let peers =
+            versions.iter().filter(|it| it.1 >= curlew_messages::ProtocolVersion::V5.into());
+        self.replicas.upgraded_peers = peers.filter_map(|it| Some(it.0.as_replica()?.1)).collect();
+    }
+
     /// Sets the terms of every payment that this process submits.
     pub fn with_void_terms(mut self, terms: VoidTerms) -> Self {
         self.submissions.payments.pipeline.void_terms = terms;

@@ -11,7 +11,7 @@ use curlew_messages::maintenance::day::Group;
 use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening, OpeningVersion, create_opening, find_opening};
-use curlew_rules::{Payment, SizeClass};
+use curlew_rules::{KeyEncoding, Payment, SizeClass};
 
 use crate::keys::{MemberKeys, derive_group_key};
 
@@ -80,6 +80,11 @@ impl TaggedPayment {
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
         let [content_tag, base_content_tag] = derive_content_tags(&*keys.current, id_tag, &payment);
         Self { id_tag, content_tag, base_content_tag, payment, as_of: 0, is_repetition_only: false }
+    }
+
+    /// Returns a copy with the screening keys of `encoding`. The tags do not depend on those.
+    pub(crate) fn to_encoding(&self, encoding: KeyEncoding) -> Self {
+        Self { payment: self.payment.to_encoding(encoding).into_owned(), ..*self }
     }
 
     /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt

@@ -230,6 +230,9 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// for which the gateway is not ready. It is called for every submission and for `/ready`.
     fn get_policy(&self) -> Result<(u64, Arc<Policy>), BackendError>;
 
+    /// Returns the encoding of the screening keys that a new transaction gets.
+    fn get_key_encoding(&self) -> curlew_rules::KeyEncoding;
+
     /// Returns the genesis document of the network.
     fn get_genesis(&self) -> serde_json::Value;
 

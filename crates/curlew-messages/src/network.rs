@@ -170,8 +170,13 @@ impl Network {
         find_version(&self.roster.member_first_positions, position)
     }
 
-    /// Returns the earliest key encoding that the transaction at `position` can have. A gateway of the next
-    /// release may have submitted it before that release's activation.
+    /// Returns the first position that is ordered under the member version `version` or a later one.
+    pub fn get_first_member_position(&self, version: ProtocolVersion) -> Option<u64> {
+        self.roster.member_first_positions.range(version..).next().map(|(_, &position)| position)
+    }
+
+    /// Returns the earliest key encoding that the transaction at `position` can have. A gateway of release
+    /// 0.4.0 or earlier may have submitted it before that release's activation.
     pub fn get_key_encoding(&self, position: u64) -> KeyEncoding {
         self.get_member_version_at(position).config().key_encoding
     }

@@ -141,7 +141,7 @@ define_protocol_config! {
     // Screening.
 
     /// The keys that a gateway derives for a payment.
-    key_encoding: KeyEncoding = KeyEncoding::V2, V3 => KeyEncoding::V3, V4 => KeyEncoding::V4;
+    key_encoding: KeyEncoding = KeyEncoding::V2, V3 => KeyEncoding::V3, V4 => KeyEncoding::V4, V5 => KeyEncoding::V5;
 
     // Policies and motions.
 

@@ -10,15 +10,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::normalization::has_byte;
 use crate::record::{check_id_padding, check_length};
 use crate::variants::{
-    Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys, derive_party_keys,
-    derive_stated_agent_keys, derive_stated_keys,
+    Candidate, Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys,
+    derive_party_keys, derive_stated_agent_keys, derive_stated_keys,
 };
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
     PaymentFault, PaymentRecord, Policy, SanctionsMatch, ScreeningKey, is_rounded_number,
 };
 
-/// A payment with this many identifiers and names of up to 2 keys each fits in the largest size class.
+/// A payment with this many identifiers and names of up to 2 keys each, candidates included, fits in the largest size class.
 pub const GUARANTEED_PARTY_COUNT: usize = 24;
 
 /// What programs and messages write for an absent value, without spaces and punctuation.
@@ -46,8 +46,11 @@ pub(crate) type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
 /// The field and the text of a value, and the keys that release 0.2.0 gave it.
 type Value<'a> = (&'static str, &'a str, PartyKeys);
 
-/// A payment with more candidates is refused. Ordinary ones have fewer than 20.
+/// A payment with more candidates is refused. Ordinary ones have fewer than 100.
 const MAX_CANDIDATE_COUNT: usize = 1024;
+
+/// Bounds the work for the other address lines of one payment. It counts repetitions.
+const MAX_DERIVED_CANDIDATE_COUNT: usize = 16 * MAX_CANDIDATE_COUNT;
 
 /// The distinct keys of a payment. It dereferences to the *required* keys, which every transaction of
 /// the payment carries.
@@ -57,7 +60,7 @@ pub struct PaymentKeys {
     keys: KeyArray,
     /// The number of the latter.
     embedded_count: usize,
-    /// The keys of the other possible readings of the values, the most likely first.
+    /// The keys of the other possible readings of the values in [`KeyEncoding::V4`], the most likely first.
     candidates: Vec<ScreeningKey>,
     /// Whether the payment has more keys than `keys` and `candidates` hold.
     has_overflow: bool,
@@ -67,10 +70,47 @@ pub struct PaymentKeys {
     former_keys: Option<Vec<ScreeningKey>>,
     /// The variant keys among those that release 0.2.0 derived.
     variant_count: usize,
-    /// Whether the keys are those of an earlier [`KeyEncoding`].
-    is_earlier_encoding: bool,
+    form: KeyForm,
     party_digest: Option<Digest>,
     reference_digest: Option<Digest>,
+}
+
+/// The [`KeyEncoding`] of [`PaymentKeys`]. Release 0.4.0 decodes the first two variants as a `bool`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum KeyForm {
+    V4,
+    /// [`KeyEncoding::V3`] or [`KeyEncoding::V2`].
+    WithoutCandidates,
+    V5(RankedCandidates),
+}
+
+impl Default for KeyForm {
+    fn default() -> Self {
+        Self::V5(RankedCandidates::default())
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct RankedCandidates {
+    /// The most likely first. There is one more than [`MAX_CANDIDATE_COUNT`] if the payment has too many.
+    keys: Vec<ScreeningKey>,
+    /// How many of them every transaction stores.
+    likely_count: usize,
+}
+
+impl RankedCandidates {
+    /// Gives each of `candidates` its best rank, and omits the `required_keys`.
+    fn new(mut candidates: Vec<Candidate>, required_keys: &[ScreeningKey]) -> Self {
+        candidates.sort_unstable_by_key(|&(rank, key)| (key, rank));
+        candidates.dedup_by_key(|it| it.1);
+        candidates.retain(|it| !required_keys.contains(&it.1));
+        candidates.sort_by_key(|it| it.0);
+        candidates.truncate(MAX_CANDIDATE_COUNT + 1);
+        Self {
+            likely_count: candidates.partition_point(|it| it.0.is_likely()),
+            keys: candidates.into_iter().map(|it| it.1).collect(),
+        }
+    }
 }
 
 /// The encoding of [`PaymentKeys`] between the processes of a gateway.
@@ -85,7 +125,7 @@ struct PaymentKeysLayout {
     has_base_overflow: bool,
     former_keys: Option<Vec<ScreeningKey>>,
     variant_count: usize,
-    is_earlier_encoding: bool,
+    form: KeyForm,
     party_digest: Option<Digest>,
     reference_digest: Option<Digest>,
 }
@@ -114,7 +154,9 @@ impl PaymentKeys {
         let former_count = keys.former_keys.as_ref().map_or(keys.len(), Vec::len);
         let is_valid = (keys.variant_count..=MAX_SCREENING_KEY_COUNT).contains(&former_count)
             && keys.embedded_count <= keys.len()
-            && keys.candidates.len() <= MAX_CANDIDATE_COUNT;
+            && keys.candidates.len() <= MAX_CANDIDATE_COUNT
+            && keys.candidates().len() <= MAX_CANDIDATE_COUNT + 1
+            && keys.likely_candidates().len() <= keys.candidates().len();
         is_valid.then_some(keys).ok_or_else(|| serde::de::Error::custom(COUNT_OUT_OF_RANGE))
     }
 
@@ -122,20 +164,51 @@ impl PaymentKeys {
     /// the most likely first. [`Policy::pad_screening_keys`](crate::Policy::pad_screening_keys) selects
     /// among them.
     pub fn candidates(&self) -> &[ScreeningKey] {
-        &self.candidates
+        match &self.form {
+            KeyForm::V5(candidates) => &candidates.keys,
+            _ => &self.candidates,
+        }
+    }
+
+    /// The first [`Self::candidates`], which every transaction of the payment carries.
+    pub fn likely_candidates(&self) -> &[ScreeningKey] {
+        match &self.form {
+            KeyForm::V5(it) => it.keys.get(..it.likely_count).unwrap_or(&it.keys),
+            _ => &[],
+        }
+    }
+
+    /// Returns how many keys a size class needs besides the required ones: the likely candidates, and one that
+    /// is reserved for another candidate in case that is listed. It does not depend on the list.
+    pub fn count_candidate_slots(&self) -> usize {
+        match self.form {
+            KeyForm::V5(_) => self.candidates().len().min(self.likely_candidates().len() + 1),
+            _ => 0,
+        }
     }
 
     pub(crate) fn is_earlier_encoding(&self) -> bool {
-        self.is_earlier_encoding
+        self.form == KeyForm::WithoutCandidates
+    }
+
+    /// Whether the keys are those of [`KeyEncoding::V5`].
+    pub fn has_latest_encoding(&self) -> bool {
+        matches!(self.form, KeyForm::V5(_))
     }
 
     /// Fails if the largest size class lacks room for a key. Release 0.2.0 dropped some keys instead, so
     /// such a payment may be known, and cannot be new.
     pub fn check_capacity(&self) -> Result<(), PaymentError> {
-        match self.has_overflow {
-            true => Err(PaymentError::new("other_names", PaymentFault::TooManyParties)),
-            false => Ok(()),
-        }
+        self.check_required_capacity()?;
+        check_overflow(
+            self.len() + self.count_candidate_slots() > MAX_SCREENING_KEY_COUNT
+                || self.candidates().len() > MAX_CANDIDATE_COUNT,
+        )
+    }
+
+    /// The part of [`Self::check_capacity`] that [`KeyEncoding::V4`] has too.
+    pub(crate) fn check_required_capacity(&self) -> Result<(), PaymentError> {
+        check_overflow(self.has_overflow)
     }
 
     /// The keys that release 0.3.0 derived.
@@ -144,7 +217,12 @@ impl PaymentKeys {
     }
 
     /// Returns the keys as the earlier `encoding` has them.
-    pub(crate) fn to_earlier_encoding(&self, encoding: KeyEncoding) -> Self {
+    pub fn to_earlier_encoding(&self, encoding: KeyEncoding) -> Self {
+        if encoding >= KeyEncoding::V4 {
+            let form = if self.has_latest_encoding() { KeyForm::V4 } else { self.form.clone() };
+            let (keys, candidates) = (self.keys.clone(), self.candidates.clone());
+            return Self { keys, candidates, former_keys: self.former_keys.clone(), form, ..*self };
+        }
         let keys = match (encoding, &self.former_keys) {
             (KeyEncoding::V2, Some(former_keys)) => former_keys,
             _ => self.base_keys(),
@@ -155,7 +233,7 @@ impl PaymentKeys {
             candidates: Vec::new(),
             has_overflow: encoding == KeyEncoding::V3 && self.has_base_overflow,
             former_keys: self.former_keys.clone(),
-            is_earlier_encoding: true,
+            form: KeyForm::WithoutCandidates,
             ..*self
         }
     }
@@ -216,15 +294,14 @@ impl PaymentRecord {
             collect_former_keys(&values, MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT)
         })?;
         let (mut keys, mut has_base_overflow, mut ordered_count) = (KeyArray::new(), false, 0);
-        let (mut embedded_keys, mut candidates) = (BTreeSet::new(), BTreeMap::new());
+        let (mut embedded_keys, mut candidates) = (BTreeSet::new(), Vec::new());
+        let mut part_candidates = Vec::new();
         for (field, text, former_keys) in &values {
             let value_keys = ValueKeys::derive(text, former_keys);
             has_base_overflow |= !add_distinct_keys(&mut keys, value_keys.base_keys);
             embedded_keys.extend(value_keys.embedded_keys);
-            for (rank, key) in value_keys.candidates {
-                let best_rank = candidates.entry(key).or_insert(rank);
-                *best_rank = rank.min(*best_rank);
-            }
+            candidates.extend(value_keys.candidates);
+            part_candidates.extend(value_keys.part_candidates);
             if !LIST_FIELDS.contains(field) {
                 ordered_count = keys.len();
             }
@@ -234,25 +311,36 @@ impl PaymentRecord {
             check_length("address_words", word, MAX_PARTY_LENGTH)?;
             word_keys.extend(derive_address_word_keys(word));
         }
-        for &key in &word_keys {
-            candidates.entry(key).or_insert(Rank::Remote);
+        candidates.extend(word_keys.iter().map(|&key| (Rank::Remote, key)));
+        for line in &self.other_address_lines {
+            check_length("other_address_lines", line, MAX_PARTY_LENGTH)?;
+            if part_candidates.len() > MAX_DERIVED_CANDIDATE_COUNT {
+                return Err(PaymentError::new("other_address_lines", PaymentFault::TooManyParties));
+            }
+            let line_keys = ValueKeys::derive(line, &PartyKeys::derive(line, PartyKind::Name));
+            part_candidates.extend(line_keys.into_address_candidates());
         }
         keys[ordered_count..].sort_unstable();
         let base_count = keys.len();
         let former_keys = (former.keys != keys).then(|| former.keys.to_vec());
         let has_room = add_distinct_keys(&mut keys, embedded_keys);
-        let mut candidates =
-            Vec::from_iter(candidates.into_iter().filter(|it| !keys.contains(&it.0)));
-        candidates.sort_by_key(|&(_, rank)| rank);
+        part_candidates.extend_from_slice(&candidates);
+        let latest_candidates = RankedCandidates::new(part_candidates, &keys);
+        for (rank, _) in candidates.iter_mut().filter(|it| it.0 == Rank::Street) {
+            *rank = Rank::Probable;
+        }
+        let mut candidates = RankedCandidates::new(candidates, &keys).keys;
+        let has_overflow = has_base_overflow || !has_room || candidates.len() > MAX_CANDIDATE_COUNT;
+        candidates.truncate(MAX_CANDIDATE_COUNT);
         Ok(PaymentKeys {
             former_keys,
             embedded_count: keys.len() - base_count,
             keys,
-            candidates: candidates.iter().take(MAX_CANDIDATE_COUNT).map(|it| it.0).collect(),
-            has_overflow: has_base_overflow || !has_room || candidates.len() > MAX_CANDIDATE_COUNT,
+            candidates,
+            has_overflow,
             has_base_overflow,
             variant_count: former.variant_count,
-            is_earlier_encoding: false,
+            form: KeyForm::V5(latest_candidates),
             party_digest: Some(hash_parties(&values, word_keys)),
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
@@ -263,11 +351,15 @@ impl PaymentRecord {
     /// of a list has its index, as in `other_names[1]`.
     pub fn list_matches(&self, policy: &Policy) -> Vec<(String, SanctionsMatch)> {
         let get_basis = |key| policy.get_basis(key);
-        let values = self.iter_screened_values().map(|(field, _, text)| {
+        let other_lines = self
+            .other_address_lines
+            .iter()
+            .map(|it| ("other_address_lines", PartyKind::Name, &**it));
+        let values = self.iter_screened_values().chain(other_lines).map(|(field, _, text)| {
             let list_stated_keys = || match field {
                 "debtor_agent" | "creditor_agent" => derive_stated_agent_keys(text),
                 // An address is no party, and the value may be only one word of its line.
-                "address_lines" => derive_certain_identifier_keys(text),
+                "address_lines" | "other_address_lines" => derive_certain_identifier_keys(text),
                 _ => derive_stated_keys(text),
             };
             (
@@ -284,7 +376,8 @@ impl PaymentRecord {
         for (field, class) in values.chain(words) {
             let index = value_counts.entry(field).or_default();
             if let Some(class) = class {
-                let is_list = LIST_FIELDS.contains(&field) || field == "address_words";
+                let is_list = LIST_FIELDS.contains(&field)
+                    || ["address_words", "other_address_lines"].contains(&field);
                 let name = if is_list { format!("{field}[{index}]") } else { field.to_owned() };
                 matches.push((name, class));
             }
@@ -385,6 +478,13 @@ fn collect_former_keys(
         (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
         (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
         _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len(), ..PaymentKeys::default() }),
+    }
+}
+
+fn check_overflow(has_overflow: bool) -> Result<(), PaymentError> {
+    match has_overflow {
+        true => Err(PaymentError::new("other_names", PaymentFault::TooManyParties)),
+        false => Ok(()),
     }
 }
 

@@ -104,16 +104,26 @@ impl Payment {
         bytes
     }
 
+    /// Returns the payment with the keys that a gateway derives while `encoding` is in force. Those of
+    /// [`KeyEncoding::V4`] serve all earlier member versions.
+    pub fn to_encoding(&self, encoding: KeyEncoding) -> Cow<'_, Self> {
+        match encoding {
+            KeyEncoding::V5 => Cow::Borrowed(self),
+            _ => Cow::Owned(self.replace_encoding(KeyEncoding::V4)),
+        }
+    }
+
     /// Returns each form that a transaction of this payment can have if its position has `encoding`: with
-    /// its own keys, and with those of each earlier release down to that encoding.
+    /// the keys of [`Self::to_encoding`], and with those of each earlier release down to that encoding.
     pub fn iter_derivations(&self, encoding: KeyEncoding) -> impl Iterator<Item = Cow<'_, Self>> {
         let encodings =
             [KeyEncoding::V3, KeyEncoding::V2].into_iter().filter(move |&it| it >= encoding);
-        let earlier_forms = encodings.map(|encoding| {
-            let screening_keys = self.screening_keys.to_earlier_encoding(encoding);
-            Cow::Owned(Self { screening_keys, ..*self })
-        });
-        std::iter::once(Cow::Borrowed(self)).chain(earlier_forms)
+        let earlier_forms = encodings.map(|encoding| Cow::Owned(self.replace_encoding(encoding)));
+        std::iter::once(self.to_encoding(encoding)).chain(earlier_forms)
+    }
+
+    fn replace_encoding(&self, encoding: KeyEncoding) -> Self {
+        Self { screening_keys: self.screening_keys.to_earlier_encoding(encoding), ..*self }
     }
 
     fn encode_fixed_fields(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {

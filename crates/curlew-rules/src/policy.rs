@@ -303,7 +303,7 @@ impl Policy {
         table.chunks(self.member_count).nth(usize::from(member.0))
     }
 
-    /// Returns the required keys of `payment`, which determine its size class. Under encoding version 1, earlier
+    /// Returns the required keys of `payment`. Under encoding version 1, earlier
     /// releases had only the exact keys, on which their commitments and advices depend.
     pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
         match self.encoding_version {
@@ -312,6 +312,11 @@ impl Policy {
             }
             _ => &payment.screening_keys,
         }
+    }
+
+    /// Returns the fewest keys in a size class of `payment`. They do not depend on the list.
+    pub fn count_needed_keys(&self, payment: &Payment) -> usize {
+        self.get_screening_keys(payment).len() + payment.screening_keys.count_candidate_slots()
     }
 
     /// Whether a key of `payment` or one of its [candidates](crate::PaymentKeys::candidates) is listed.
@@ -324,8 +329,9 @@ impl Policy {
     /// Returns the `key_count` keys of a transaction of `payment`: [`Self::get_screening_keys`], its first
     /// listed candidate, the other candidates that fit, so that a re-audit finds them, and then padding.
     ///
-    /// The size class must not depend on the list, so in a full class a candidate that decides the
-    /// verdict replaces the last key.
+    /// [`Self::count_needed_keys`] has room for the listed candidate and the likely ones. Only before
+    /// [`KeyEncoding::V5`](crate::KeyEncoding::V5) can the required keys fill a class; a candidate that decides the verdict then
+    /// replaces the last one.
     pub fn pad_screening_keys(&self, payment: &Payment, key_count: usize) -> KeyArray {
         let mut keys =
             KeyArray::from_iter(self.get_screening_keys(payment).iter().copied().take(key_count));
@@ -368,7 +374,7 @@ impl Policy {
         self.get_payment_limit(payment)?;
         payment.screening_keys.check_capacity()?;
         let minimum_class = self.minimum_size_class.max(payment.size_class);
-        let key_count = self.get_screening_keys(payment).len().max(minimum_class.key_count());
+        let key_count = self.count_needed_keys(payment).max(minimum_class.key_count());
         let size_class = match SizeClass::find_smallest(key_count) {
             // Commitments bind the class, and version 1 had none between 6 and 12 keys.
             Some(SizeClass::Eight) if self.encoding_version == 1 => SizeClass::Twelve,

@@ -66,6 +66,10 @@ pub struct PaymentRecord {
     /// count toward the size class.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_words: Vec<String>,
+    /// Whole address lines that are no party's name. They are screened like any value, and only their
+    /// numbers count toward the size class. They are no part of the content, and an advice needs them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_address_lines: Vec<String>,
     /// The references of the ISO 20022 transaction that the payment was read from. They are not
     /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
     #[serde(default, skip_serializing_if = "String::is_empty")]
@@ -213,7 +217,8 @@ impl PaymentRecord {
     pub fn validate(&self) -> Result<ValidatedFields, PaymentError> {
         let fields = self.parse_fields()?;
         self.check_placeholders()?;
-        fields.screening_keys.check_capacity()?;
+        // Only the gateway knows whether the likely candidates count yet.
+        fields.screening_keys.check_required_capacity()?;
         Ok(fields)
     }
 

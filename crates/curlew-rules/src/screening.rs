@@ -25,6 +25,8 @@ pub enum KeyEncoding {
     V3,
     /// Release 0.4.0: adds the identifiers and names within a value.
     V4,
+    /// Release 0.5.0: adds each part and number of a value. The likely candidates count toward the size class.
+    V5,
 }
 
 /// The hash of one normalized identifier or name.
@@ -124,6 +126,12 @@ impl ScreeningKey {
     /// a BIC that is no name, so a listed `Sberbank` does not match `Sberbank Europe`.
     pub(crate) fn for_embedded_bic(institution: &[u8]) -> Self {
         Self::from_digest(Digest::compute("screening-key/embedded-bic", institution))
+    }
+
+    /// Returns the key by which a whole word within other text matches a listed word that may be a BIC or a
+    /// name, and that starts with the same 8 letters.
+    pub fn for_bic_word(institution: &[u8]) -> Self {
+        Self::from_digest(Digest::compute("screening-key/bic-word", institution))
     }
 
     /// Returns the key by which the text before given names matches a listed party that is no person, so

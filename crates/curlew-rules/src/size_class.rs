@@ -35,8 +35,9 @@ impl SizeClass {
     /// The class of [`MAX_SCREENING_KEY_COUNT`] keys.
     pub const LARGEST: Self = Self::FortyEight;
 
-    /// The class of a member that has configured none. It holds an ordinary pacs.008 transaction.
-    pub const DEFAULT: Self = Self::Twelve;
+    /// The class of a member that has configured none. It holds a cross-border pacs.008 transaction with an
+    /// ultimate party and an intermediary. See journal/bugs/0.5.0/reaudit-misses-unstored-keys.md.
+    pub const DEFAULT: Self = Self::TwentyFour;
 
     /// The number of screening keys in the class.
     pub const fn key_count(self) -> usize {
@@ -103,8 +104,10 @@ impl Policy {
     /// Returns `payment` in each size class that its transaction can have under this policy, the likeliest
     /// first. The class is no part of the content, so only the ledger's record tells which one it has.
     pub fn iter_paddings(&self, payment: &Payment) -> impl Iterator<Item = Payment> {
-        let other_classes = SizeClass::ALL.into_iter().filter(|&it| it != SizeClass::DEFAULT);
-        ([SizeClass::DEFAULT].into_iter().chain(other_classes))
+        // Members that joined before release 0.5.0 have 12 keys by default.
+        const LIKELY_CLASSES: [SizeClass; 2] = [SizeClass::DEFAULT, SizeClass::Twelve];
+        let other_classes = SizeClass::ALL.into_iter().filter(|it| !LIKELY_CLASSES.contains(it));
+        (LIKELY_CLASSES.into_iter().chain(other_classes))
             .map(|size_class| Payment { size_class, ..payment.clone() })
             .filter(|it| {
                 self.get_public_terms(it).is_ok_and(|terms| terms.size_class == it.size_class)

@@ -7,6 +7,7 @@ mod embedded;
 mod given_names;
 mod identifiers;
 mod names;
+mod parts;
 mod party_keys;
 mod remarks;
 mod stated;
@@ -28,7 +29,7 @@ pub use names::{
     EntryKind, has_business_term, is_distinctive_name, is_incomplete_name, may_be_person,
 };
 pub use party_keys::derive_party_keys;
-pub(crate) use party_keys::{Rank, ValueKeys};
+pub(crate) use party_keys::{Candidate, Rank, ValueKeys};
 use party_keys::{derive_institution_keys, unify_characters};
 pub use remarks::list_leading_names;
 pub(crate) use stated::{
@@ -194,6 +195,9 @@ pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     let code = NormalizedText::new(text).remove_punctuation();
     let is_name = code.is_bic_or_name() && code.as_identifier() != code.as_name();
     keys.extend(derive_embedded_bic_key(text).filter(|_| !is_name));
+    if !is_name && code.is_bic() {
+        keys.push(ScreeningKey::for_bic_word(code.as_identifier()));
+    }
     // A re-audit also evaluates the transactions of earlier releases.
     for kind in [PartyKind::Identifier, PartyKind::Name] {
         keys.extend(PartyKeys::derive(text, kind).keys);

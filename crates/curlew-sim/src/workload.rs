@@ -35,7 +35,7 @@ pub fn create_policy(member_count: usize, random: &mut impl Rng) -> Policy {
 
 /// Returns the class to which `member` pads its payments. Those with more keys take a larger one.
 pub(crate) fn get_size_class(member: MemberId) -> SizeClass {
-    [SizeClass::Two, SizeClass::DEFAULT, SizeClass::Six][usize::from(member.0) % 3]
+    [SizeClass::Two, SizeClass::Twelve, SizeClass::Six][usize::from(member.0) % 3]
 }
 
 /// Draws a payment of `member`. Amounts and unlisted parties are long random values, so that a

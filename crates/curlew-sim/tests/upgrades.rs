@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use curlew_api::Wait;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::activation::{Activation, ReleaseAttestation};
 use curlew_messages::block::{Event, SkippableEvent};
@@ -19,9 +20,12 @@ use curlew_messages::maintenance::{
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::upgrade::ProtocolChange::{self, Activate, Prepare, Require, RequireForced};
 use curlew_messages::{FirmId, NodeId, ProtocolVersion};
+use curlew_rules::{PaymentRecord, SizeClass};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
-use self::support::{MEMBER, TIMEOUT_MS, assert_clean, complete_payment, start_simulation};
+use self::support::{
+    MEMBER, TIMEOUT_MS, assert_clean, complete_payment, start_simulation, wait_for_state,
+};
 
 const PREVIOUS: u8 = NEXT - 1;
 const NEXT: u8 = ProtocolVersion::LATEST as u8;
@@ -69,6 +73,52 @@ fn attest_version(simulation: &mut Simulation, count: u8) -> bool {
 
 fn has_state_digest(events: &[Event]) -> bool {
     events.iter().any(|it| matches!(it.decode_skippable(), Some(SkippableEvent::StateDigest(_))))
+}
+
+/// An advice opens a transaction only with the keys of its position, whenever the payment was admitted.
+#[test]
+fn payment_has_the_screening_keys_of_the_member_version_at_its_position() {
+    let simulation = &mut start_simulation(Config { genesis_version: 4, ..Config::new(0, 12) });
+    change_protocol(simulation, Prepare(5));
+    change_protocol(simulation, Activate { version: 5, is_forced: false });
+    let attestations = Vec::from_iter(simulation.network().firms().map(|firm| {
+        let keystore = simulation.fixture().get_keystore(NodeId::Ledger(firm));
+        ReleaseAttestation::sign(simulation.network(), 5, firm, &*keystore)
+    }));
+    let body = EntryBody::Activation(5, Activation { firm: FirmId(0), attestations });
+    simulation.add_entry(simulation.fixture().sign_entry(body));
+    assert!(simulation.run_until(3000, |it| it.network().versions().protocol_version == 5));
+
+    let names = simulation.fixture().members.names().to_vec();
+    let payments = Vec::from_iter((0..100).map(|index| {
+        if index == 20 {
+            simulation.approve_motion(&Motion::ChangeProtocol(RequireForced(5)));
+        }
+        simulation.run_for(20);
+        simulation.submit_record(PaymentRecord {
+            payment_id: format!("keys-{index}"),
+            member: names[0].clone(),
+            counterparty: names[1].clone(),
+            debtor: "DEBTOR".into(),
+            // Only the keys of version 5 include these 12 numbers.
+            creditor: String::from_iter((0..12).map(|number| format!("N/77070838{number:02}/"))),
+            amount: "12345.67".into(),
+            currency: "EUR".into(),
+            settlement_date: curlew_sim::FIRST_DATE.to_string(),
+            ..PaymentRecord::default()
+        })
+    }));
+    let mut versions = BTreeSet::new();
+    simulation.run_for(5000);
+    for payment in payments {
+        let position = wait_for_state(simulation, payment, Wait::Verdict).get_position().unwrap();
+        let certificate = simulation.request_certificate(MEMBER, position).unwrap();
+        let version = simulation.network().get_member_version_at(position);
+        let has_numbers = certificate.proof.inclusion.terms.size_class > SizeClass::Twelve;
+        assert_eq!(has_numbers, version == ProtocolVersion::V5, "position {position}");
+        versions.insert(version);
+    }
+    assert_eq!(versions.len(), 2);
 }
 
 #[test]

@@ -96,6 +96,9 @@ impl PaymentFile {
     /// content. Several payments may share that id and content; the first gets it.
     pub async fn resolve_former_ids(&self, gateways: &Gateways) -> anyhow::Result<()> {
         let status = gateways.select_reader().await?.get_status().await?;
+        if status.member_version < Some(5) {
+            self.omit_other_lines();
+        }
         if status.first_uetr_position == Some(0) {
             return Ok(());
         }

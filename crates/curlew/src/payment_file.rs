@@ -11,6 +11,7 @@ use std::io::{self, Cursor, Read};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
@@ -53,6 +54,8 @@ pub struct PaymentFile {
     content: Content,
     options: PaymentOptions,
     former_ids: OnceLock<Arc<compat::FormerIds>>,
+    /// Whether reads omit [`PaymentRecord::other_address_lines`].
+    omits_other_lines: AtomicBool,
 }
 
 enum Content {
@@ -110,7 +113,13 @@ impl PaymentFile {
             }
         };
         let content = open().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { path: path.into(), content, options, former_ids: OnceLock::new() })
+        Ok(Self {
+            path: path.into(),
+            content,
+            options,
+            former_ids: OnceLock::new(),
+            omits_other_lines: false.into(),
+        })
     }
 
     /// Wraps `bytes`, which errors call `name`.
@@ -121,6 +130,7 @@ impl PaymentFile {
             content,
             options: PaymentOptions::default(),
             former_ids: OnceLock::new(),
+            omits_other_lines: false.into(),
         }
     }
 
@@ -202,6 +212,12 @@ impl PaymentFile {
         Ok(self.spawn_parser(|payment| payment)?.0)
     }
 
+    /// Makes later reads omit [`PaymentRecord::other_address_lines`], which a gateway of release 0.4.0 refuses.
+    /// They have no effect before member version 5.
+    pub fn omit_other_lines(&self) {
+        self.omits_other_lines.store(true, Ordering::Relaxed);
+    }
+
     /// Fails if the file was written after it was opened, so that unchecked rows are not used.
     pub fn ensure_unchanged(&self) -> anyhow::Result<()> {
         if let Content::File { file, revision } = &self.content {
@@ -244,13 +260,17 @@ impl PaymentFile {
         let (sender, receiver) = mpsc::channel(QUEUE_CHUNK_COUNT);
         let (mut reader, path) = (self.open_reader()?, self.path.clone());
         let former_ids = self.former_ids.get().cloned().unwrap_or_default();
+        let omits_other_lines = self.omits_other_lines.load(Ordering::Relaxed);
         let parser = tokio::task::spawn_blocking(move || {
             loop {
                 let (mut rows, mut error) = (Vec::with_capacity(CHUNK_ROW_COUNT), None);
                 for result in std::iter::from_fn(|| reader.read_with_origin()).take(CHUNK_ROW_COUNT)
                 {
                     match result {
-                        Ok(payment) => {
+                        Ok(mut payment) => {
+                            if omits_other_lines {
+                                payment.0.1.other_address_lines.clear();
+                            }
                             rows.push(convert_payment(former_ids.restore_record(payment)))
                         }
                         Err(cause) => error = Some(Err(cause.with_path(&path).into())),

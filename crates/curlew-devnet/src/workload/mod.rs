@@ -127,15 +127,16 @@ impl Workload {
         record.debtor = format!("PAYER{debtor:015}");
         record.creditor = format!("PAYEE{creditor:015}");
         if self.options.size_class >= SizeClass::Six {
-            // A legal form would give each name a second key.
-            record.debtor_name = Some(format!("Importer {debtor}"));
-            record.creditor_name = Some(format!("Exporter {creditor}"));
+            // A legal form would give each name a second key, and so would a part with the syntax of a BIC.
+            record.debtor_name = Some(format!("Firm {debtor}"));
+            record.creditor_name = Some(format!("Shop {creditor}"));
             record.debtor_agent = Some(format!("XPAYGB{:02}XXX", debtor % 100));
             record.creditor_agent = Some(format!("XPAYFR{:02}XXX", creditor % 100));
         }
         let other_count = self.options.size_class.key_count().saturating_sub(6);
-        record.other_identifiers =
-            (0..other_count).map(|index| format!("ACCOUNT{index}{debtor:012}")).collect();
+        record.other_identifiers = (0..other_count)
+            .map(|index| format!("ACCT{:016}", debtor * 100 + index as u64))
+            .collect();
         if rng.random_bool(LISTED_FRACTION) {
             let mut fields = vec![&mut record.debtor, &mut record.creditor];
             fields.extend(record.debtor_agent.iter_mut().chain(&mut record.creditor_agent));
@@ -199,6 +200,7 @@ mod tests {
             let payments = generate_payments(&create_workload(1, 0, size_class));
             let key_count = size_class.key_count();
             assert!(payments.iter().all(|payment| payment.screening_keys.len() == key_count));
+            assert!(payments.iter().all(|payment| payment.screening_keys.candidates().is_empty()));
         }
     }
 

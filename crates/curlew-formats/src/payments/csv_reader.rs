@@ -43,6 +43,9 @@ pub const REFERENCES_COLUMN: &str = "message_references";
 /// The further column of such a file for [`PaymentRecord::address_words`].
 pub const ADDRESS_WORDS_COLUMN: &str = "address_words";
 
+/// The further column of such a file for [`PaymentRecord::other_address_lines`].
+pub const OTHER_LINES_COLUMN: &str = "other_address_lines";
+
 /// The further column of a file with returns.
 pub const ORIGINAL_ID_COLUMN: &str = "original_payment_id";
 
@@ -92,6 +95,7 @@ struct RowConverter {
     indices: [usize; COLUMNS.len()],
     references_index: usize,
     address_words_index: usize,
+    other_lines_index: usize,
     former_fields_index: usize,
     original_id_index: usize,
     other_identifier_indices: Vec<usize>,
@@ -141,6 +145,7 @@ impl RowConverter {
             indices: header.get_indices(COLUMNS)?,
             references_index: header.get_indices([REFERENCES_COLUMN])?[0],
             address_words_index: header.get_indices([ADDRESS_WORDS_COLUMN])?[0],
+            other_lines_index: header.get_indices([OTHER_LINES_COLUMN])?[0],
             former_fields_index: header.get_indices([FORMER_FIELDS_COLUMN])?[0],
             original_id_index: header.get_indices([ORIGINAL_ID_COLUMN])?[0],
             other_identifier_indices: Vec::new(),
@@ -159,6 +164,7 @@ impl RowConverter {
                 || [
                     converter.references_index,
                     converter.address_words_index,
+                    converter.other_lines_index,
                     converter.former_fields_index,
                     converter.original_id_index,
                 ]
@@ -213,6 +219,7 @@ impl RowConverter {
             other_names,
             address_lines,
             address_words: split_lists(row, &[self.address_words_index], split_values),
+            other_address_lines: split_lists(row, &[self.other_lines_index], split_values),
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
             original_payment_id: parse_original_id(row.get(self.original_id_index))?,

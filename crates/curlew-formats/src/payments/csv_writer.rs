@@ -4,7 +4,9 @@ use std::io::{self, Write};
 
 use curlew_rules::PaymentRecord;
 
-use super::csv_reader::{ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, PAYMENT_COLUMNS};
+use super::csv_reader::{
+    ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, OTHER_LINES_COLUMN, PAYMENT_COLUMNS,
+};
 use super::list_cells::format_list_cell;
 use crate::escape_spreadsheet_text;
 
@@ -15,15 +17,17 @@ impl<W: Write> PaymentWriter<W> {
     /// Writes the header to `output`, which needs no buffering.
     pub fn new(output: W) -> io::Result<Self> {
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(
-            PAYMENT_COLUMNS.into_iter().chain([ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN]),
-        )?;
+        writer.write_record(PAYMENT_COLUMNS.into_iter().chain([
+            ADDRESS_WORDS_COLUMN,
+            ORIGINAL_ID_COLUMN,
+            OTHER_LINES_COLUMN,
+        ]))?;
         Ok(Self(writer))
     }
 
     /// Writes one row.
     pub fn write_payment(&mut self, record: &PaymentRecord) -> io::Result<()> {
-        let cells: [&str; PAYMENT_COLUMNS.len() + 2] = [
+        let cells: [&str; PAYMENT_COLUMNS.len() + 3] = [
             &record.payment_id,
             &record.member,
             &record.counterparty,
@@ -41,6 +45,7 @@ impl<W: Write> PaymentWriter<W> {
             &format_list_cell(&record.address_lines),
             &format_list_cell(&record.address_words),
             record.original_payment_id.as_deref().unwrap_or_default(),
+            &format_list_cell(&record.other_address_lines),
         ];
         for cell in cells {
             self.0.write_field(escape_spreadsheet_text(cell).as_bytes())?;

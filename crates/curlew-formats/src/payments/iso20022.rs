@@ -173,6 +173,8 @@ impl<'a> IsoPayments<'a> {
             {
                 origin.former_records.insert(0, std::mem::replace(&mut record, current));
             }
+            record.other_address_lines =
+                parties::list_other_address_lines([&transaction, header], &record);
             if payment_error.is_none() {
                 match record.parse_fields() {
                     Ok(_) => self.buffered_payments.push_back(((transaction.line, record), origin)),

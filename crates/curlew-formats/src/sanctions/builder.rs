@@ -11,7 +11,9 @@ use curlew_rules::{
 use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::labels::{NormalizedLine, normalize_label};
-use super::persons::{ends_with_family_name, is_family_name, is_name_with_bic_syntax};
+use super::persons::{
+    ends_with_family_name, is_family_name, is_name_with_bic_syntax, may_be_unlabeled_bic,
+};
 use super::stated::{derive_checksummed_key, derive_entry_keys, derive_line_keys, parse_bic_line};
 use super::typed::TYPED_FORM;
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
@@ -154,6 +156,9 @@ impl ListBuilder {
                     let identifier =
                         declared_bic.as_ref().filter(|_| index >= values.len()).unwrap_or(value);
                     is_standard = self.count_standard_identifier(entry_index, identifier);
+                } else if may_be_unlabeled_bic(value) {
+                    let key = ScreeningKey::for_bic_word(&value.as_bytes()[..8]);
+                    self.add_keys(entry_index, &[key]);
                 }
             }
             // As in an official list, a number matches without its punctuation.

@@ -203,6 +203,9 @@ impl Entry {
                 self.guessed_values.extend_from_slice(&self.identifiers[start..]);
             }
             self.add_numbers(value);
+        } else if scheme == Some(Scheme::Bic) {
+            // `BIC IMOUIRPE` as a whole has the syntax of another BIC.
+            self.add_remarks(value);
         }
     }
 
@@ -223,9 +226,7 @@ impl Entry {
         for part in parts.map(str::trim).filter(|part| !is_placeholder(part)) {
             self.add_extracted_identifier(part, cell);
         }
-        if classify_identifier(&compact_identifier(cell)).is_none() {
-            self.add_numbers(cell);
-        }
+        self.add_identifier(cell);
     }
 
     /// Adds the email addresses, web addresses and telephone numbers in `text`.

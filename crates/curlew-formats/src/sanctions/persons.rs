@@ -112,6 +112,14 @@ pub(super) fn is_name_with_bic_syntax(value: &str, line: &str) -> bool {
         || !(resembles_bic(&code) || is_split_at_branch)
 }
 
+/// Whether `value`, although it is spelled like a word, is a BIC in capitals and no known word or family name.
+pub(super) fn may_be_unlabeled_bic(value: &str) -> bool {
+    classify_identifier(value) == Some(Scheme::Bic)
+        && !is_common_word(value.as_bytes())
+        && !is_known_family_name(value)
+        && !value.ends_with("BANK")
+}
+
 fn has_bic_label(line: &str) -> bool {
     let is_label = |word: &str| ["BIC", "SWIFT"].iter().any(|it| it.eq_ignore_ascii_case(word));
     line.split(|character: char| !character.is_alphanumeric()).any(is_label)

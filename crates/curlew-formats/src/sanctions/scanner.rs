@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use curlew_rules::{is_common_word, is_identifier_label, list_embedded_identifiers};
-use regex::Regex;
+use regex::{Captures, Regex};
 
 use super::persons::{is_known_family_name, resembles_bic};
 use crate::identifier::{compact_identifier, get_institution_bic};
@@ -37,6 +37,9 @@ static CAPITALS: LazyLock<Regex> = LazyLock::new(|| {
 
 static SENTENCE_END: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\.\s+[\p{Lu}(][\p{Ll} ]").expect("valid pattern"));
+
+static ALPHANUMERICS: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"[\p{L}\d]+:?").expect("valid pattern"));
 
 /// A possible label within a word.
 static LETTERS: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\p{L}+:?").expect("valid pattern"));
@@ -164,6 +167,19 @@ pub(super) fn find_bics(text: &str, kind: TextKind) -> Vec<FoundBic> {
     bics
 }
 
+/// Returns `word` with a semicolon for each label, unless it is one code that alternates letters and digits.
+fn remove_labels(word: &str) -> String {
+    if LETTERS.split(word).any(|digits| (1..MIN_LABEL_LENGTH).contains(&count_digits(digits))) {
+        return word.to_owned();
+    }
+    let replace_label = |letters: &Captures| {
+        let is_label =
+            letters[0].chars().count() >= MIN_LABEL_LENGTH || is_identifier_label(&letters[0]);
+        if is_label { ";".to_owned() } else { letters[0].to_owned() }
+    };
+    LETTERS.replace_all(word, replace_label).into_owned()
+}
+
 /// Returns the numbers in `text` that adjoin a label or another number, as in `7700123456OGRN:` and
 /// `7700123456/770101001`. In prose, they include those that are a whole word.
 pub(super) fn find_numbers(text: &str, kind: TextKind) -> Vec<String> {
@@ -181,11 +197,7 @@ pub(super) fn find_numbers(text: &str, kind: TextKind) -> Vec<String> {
         if word.contains("://") || word.contains('@') {
             continue;
         }
-        let unlabeled = LETTERS.replace_all(&word, |letters: &regex::Captures| {
-            let is_label =
-                letters[0].chars().count() >= MIN_LABEL_LENGTH || is_identifier_label(&letters[0]);
-            if is_label { ";".to_owned() } else { letters[0].to_owned() }
-        });
+        let unlabeled = ALPHANUMERICS.replace_all(&word, |it: &Captures| remove_labels(&it[0]));
         let is_punctuation = |character: char| !character.is_alphanumeric();
         for part in word.split([';', ':']).chain(unlabeled.split([';', ':'])) {
             let part = part.trim_matches(is_punctuation);

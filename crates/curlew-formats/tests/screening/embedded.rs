@@ -32,12 +32,12 @@ fn iter_identifiers() -> impl Iterator<Item = &'static str> {
     BICS.into_iter().chain(CHECKED_IDENTIFIERS).chain(UNCHECKED_IDENTIFIERS)
 }
 
-fn build_policy(list: &SanctionsList) -> Policy {
+pub(super) fn build_policy(list: &SanctionsList) -> Policy {
     Policy::new(1, [], list.keys().iter().copied(), SizeClass::Two).unwrap()
 }
 
 /// Returns a payment with `value` in each party field in turn.
-fn build_payments(value: &str) -> [Payment; 9] {
+pub(super) fn build_payments(value: &str) -> [Payment; 9] {
     let edits: [fn(&mut PaymentRecord, String); 9] = [
         |record, value| record.debtor = value,
         |record, value| record.creditor = value,
@@ -195,7 +195,9 @@ fn address_line_of_a_named_party_is_screened_if_it_has_an_identifier() {
         let keys = read_message(line);
         assert!(*keys == *read_message("Quay 1"), "{line}");
         let names = read_list("Campbell\nCAMPBELL\nXevlfrpp Inc\nInternational Park").unwrap();
-        assert!(!keys.candidates().iter().any(|key| names.keys().contains(key)), "{line}");
+        let is_listed = keys.candidates().iter().any(|key| names.keys().contains(key));
+        assert_eq!(is_listed, line.ends_with(", INTERNATIONAL PARK"), "{line}");
+        assert_eq!(is_listed, names.find_entry(line).is_some(), "{line}");
     }
 }
 
@@ -341,13 +343,4 @@ proptest! {
             }
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "the re-audit passes a listed BIC")]
-fn known_issue_reaudit_finds_a_bic_within_a_name_in_a_full_class() {
-    assert!(
-        is_found_by_reaudit("XEVLFRPP", "Beta Bank XEVLFRPP", 0),
-        "the re-audit passes a listed BIC"
-    );
 }

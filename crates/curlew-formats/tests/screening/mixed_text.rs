@@ -335,7 +335,11 @@ fn any_punctuation_separates_a_name_with_a_digit_from_its_legal_form() {
         let listed = format!("{name}-LLC|{name}.LLC|{name}_LLC|OOO\"{name}\"");
         assert_matches(&list, &listed, &format!("{name}-17|{name}-EUR"));
     }
-    assert_matches(&read_list("12345678").unwrap(), "12345678", "AB-12345678|12345678-SA");
+    assert_matches(
+        &read_list("12345678").unwrap(),
+        "12345678|AB-12345678|12345678-SA",
+        "AB-123456789|912345678-SA",
+    );
 }
 
 #[test]
@@ -435,8 +439,9 @@ fn identifier_matches_after_a_hyphenated_attached_or_cyrillic_label() {
     assert_matches(
         &read_list("XEVLFRPP\n7701234567").unwrap(),
         "SWIFT-BIC: XEVLFRPP|Swift-Code: xevlfrpp|BIC: XEVL FR PP|BIC XEVL FRPP|ИНН 7701234567|\
-         инн: 7701234567|INN7701234567|IMO № 7701234567|Tax-ID 7701234567|№7701234567|INNXEVLFRPP",
-        "ACCT-7701234567|ID7701234567|INN-7701234567|INNXEVLFRPQ|Swift Xev Lfrpp",
+         инн: 7701234567|INN7701234567|IMO № 7701234567|Tax-ID 7701234567|№7701234567|INNXEVLFRPP|\
+         ACCT-7701234567|ID7701234567|INN-7701234567",
+        "ACCT-77012345678|ID17701234567|INN-7701234568|INNXEVLFRPQ|Swift Xev Lfrpp",
     );
 }
 

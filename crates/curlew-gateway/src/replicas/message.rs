@@ -8,8 +8,8 @@ use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_rules::{
-    BalanceStatement, Currency, Finality, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
-    SizeClass, TransactionKind,
+    BalanceStatement, Currency, Finality, KeyEncoding, MemberId, Outcome, Payment, PaymentKeys,
+    SettlementDate, SizeClass, TransactionKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,22 @@ pub(super) enum ReplicaMessage {
     Resume(Vec<(WirePayment, u64)>),
     /// From an owner to a coordinator.
     Updates(Vec<(Tag, Progress)>),
+}
+
+impl ReplicaMessage {
+    /// Gives each payment the screening keys that release 0.4.0 decodes.
+    pub(super) fn remove_latest_keys(&mut self) {
+        let convert_payment = |it: &mut WirePayment| it.0 = it.0.to_encoding(KeyEncoding::V4);
+        match self {
+            Self::Call { call: Call::Submit(payments), .. } => {
+                payments.iter_mut().for_each(convert_payment)
+            }
+            Self::Resume(payments) => {
+                payments.iter_mut().map(|it| &mut it.0).for_each(convert_payment)
+            }
+            _ => {}
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

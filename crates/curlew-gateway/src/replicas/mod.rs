@@ -13,12 +13,12 @@ mod records;
 mod reported_refusals;
 mod stall_probe;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use curlew_follower::recency::{ReadBarrier, Recency};
 use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
-use curlew_messages::{FirmId, NodeId, codec};
+use curlew_messages::{FirmId, NodeId, ProtocolVersion, codec};
 use curlew_rules::SizeClass;
 
 use self::advices::{Grants, RoundOutcome};
@@ -53,6 +53,8 @@ pub(crate) struct Replicas {
     config: ReplicaConfig,
     /// The class in this process's configuration.
     pub(crate) size_class: SizeClass,
+    /// The other processes whose release has protocol version 5.
+    pub(crate) upgraded_peers: BTreeSet<ReplicaId>,
     is_draining: bool,
     /// Why this process cannot have requests executed, as of the last tick.
     connectivity: Result<(), &'static str>,
@@ -79,6 +81,7 @@ impl Replicas {
         Self {
             config,
             size_class: SizeClass::Two,
+            upgraded_peers: BTreeSet::new(),
             is_draining: false,
             connectivity: Ok(()),
             failover: Failover::new(config),
@@ -358,11 +361,18 @@ impl ReplicaContext<'_> {
         Ok(())
     }
 
-    fn send_to_replica(&mut self, replica: ReplicaId, message: ReplicaMessage) {
+    fn send_to_replica(&mut self, replica: ReplicaId, mut message: ReplicaMessage) {
         if replica == self.replicas.config.own {
             return self.replicas.loopback.push_back(message);
         }
         let recipient = NodeId::from_replica(self.ledger.member, replica);
+        // A payment that is still pending when member version 5 starts needs the keys of that version, so a
+        // process that can decode them gets them earlier.
+        if self.ledger.network.member_version() < ProtocolVersion::V5
+            && !self.replicas.upgraded_peers.contains(&replica)
+        {
+            message.remove_latest_keys();
+        }
         self.outbox.send_frame(recipient, codec::encode(&message).into());
     }
 

@@ -296,7 +296,7 @@ impl Pipeline {
     pub(super) fn poll_commit_job(
         &mut self,
         now: Now,
-        LedgerView { member, calendar, .. }: &LedgerView,
+        LedgerView { member, calendar, network, .. }: &LedgerView,
         session: SessionId,
         policy: &LoadedPolicy,
         group_keys: &Arc<GroupKeys>,
@@ -326,13 +326,15 @@ impl Pipeline {
             congestion.record_submission(now.time_ms, byte_count, self.count_unordered_bytes());
         }
         let (mut payments, mut invalid_tags) = (Vec::with_capacity(id_tags.len()), Vec::new());
+        // A new member version starts a new policy version, so no submission is ordered with outdated keys.
+        let key_encoding = network.member_version().config().key_encoding;
         for id_tag in &id_tags {
             let pending = &self.payments[id_tag];
             match !has_placeholders && pending.needs_placeholder(policy.compiled.policy(), calendar)
             {
                 _ if has_tombstones => payments.push(create_tombstone(*member, *id_tag)),
                 true => invalid_tags.push(*id_tag),
-                false => payments.push(pending.tagged.clone()),
+                false => payments.push(pending.tagged.to_encoding(key_encoding)),
             }
             self.stage_times.record(Stage::Queue, 1, now.time_ms - pending.admitted_ms);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_api::{
     PaymentRecord, PaymentState, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
-use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy, SanctionsMatch};
+use curlew_rules::{KeyEncoding, MemberId, PaymentError, PaymentFault, Policy, SanctionsMatch};
 
 use crate::body::PaymentBody;
 use crate::error::ApiError;
@@ -175,7 +175,7 @@ async fn prepare_items<B: GatewayBackend>(
 ) -> Result<ValidatedItems, ApiError> {
     let is_small =
         matches!(&*body, PaymentBody::Json(json) if json.text.len() <= MAX_INLINE_BODY_BYTES);
-    let gateway = gateway.clone();
+    let (gateway, encoding) = (gateway.clone(), gateway.backend.get_key_encoding());
     let prepare = move || {
         let (config, policy) = (&gateway.config, policy.as_deref());
         Ok(match &*body {
@@ -184,12 +184,12 @@ async fn prepare_items<B: GatewayBackend>(
                 let records = records.into_iter().map(|item| Ok((item?, Vec::new())));
                 ValidatedItems {
                     is_array,
-                    ..validate_items(config, policy, records, query, is_streamed)
+                    ..validate_items(config, policy, encoding, records, query, is_streamed)
                 }
             }
             PaymentBody::Xml(body) => {
                 let records = parse_messages(config, body)?.into_iter().map(Ok);
-                validate_items(config, policy, records, query, is_streamed)
+                validate_items(config, policy, encoding, records, query, is_streamed)
             }
         })
     };
@@ -202,6 +202,7 @@ async fn prepare_items<B: GatewayBackend>(
 fn validate_items(
     config: &ApiConfig,
     policy: Option<&Policy>,
+    encoding: KeyEncoding,
     records: impl ExactSizeIterator<Item = Result<Transaction, MalformedPayment>>,
     query: SubmitQuery,
     is_streamed: bool,
@@ -210,7 +211,7 @@ fn validate_items(
     let mut items = ValidatedItems { payments, is_array: true, ..Default::default() };
     let validate = |(mut record, former_ids): Transaction| {
         record.allow_larger_size_class |= query.allow_larger_size_class;
-        let new = NewPayment { former_ids, ..validate_payment(config, policy, &record)? };
+        let new = NewPayment { former_ids, ..validate_payment(config, policy, encoding, &record)? };
         let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
         Ok((new, failed_policy.and_then(|policy| record.classify_match(policy))))
     };
@@ -232,6 +233,7 @@ fn validate_items(
 pub(super) fn validate_payment(
     config: &ApiConfig,
     policy: Option<&Policy>,
+    encoding: KeyEncoding,
     record: &PaymentRecord,
 ) -> Result<NewPayment, ApiError> {
     let placeholder_check = record.check_placeholders();
@@ -240,7 +242,11 @@ pub(super) fn validate_payment(
     let fault = PaymentFault::CurrencyWithoutLimits(payment.payment.currency);
     let policy = policy.ok_or(PaymentError::new("currency", fault));
     let size_class = policy.and_then(|policy| {
-        policy.select_size_class(&payment.payment, config.size_class, allows_larger_class)
+        policy.select_size_class(
+            &payment.payment.to_encoding(encoding),
+            config.size_class,
+            allows_larger_class,
+        )
     });
     payment.payment.size_class = size_class.unwrap_or(config.size_class);
     Ok(NewPayment { error: placeholder_check.and(size_class).err().map(Into::into), ..payment })

@@ -46,8 +46,11 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     };
     let (items, payments) =
         parse_items(&gateway, body, parse_payment_records, |it| it, validate).await?;
-    let proofs = gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
-    let mut advices = join_results(items.records, proofs, |payment, proof| {
+    let mut proofs =
+        gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
+    let mut records = items.records;
+    remove_unscreened_lines(&gateway, &mut records, &mut proofs, compact).await?;
+    let mut advices = join_results(records, proofs, |payment, proof| {
         let version = get_version(&proof);
         let AdviceProof { position, opening, certificate, inclusion } = proof;
         // The commitment binds neither of these, so the receiver could not verify them.
@@ -62,6 +65,45 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
         true => CreatedAdvices::Many(describe_outcomes(advices)),
         false => CreatedAdvices::One(advices.remove(0)?.into()),
     }))
+}
+
+/// Removes the `other_address_lines` of the `records` whose transactions have none of their keys: all before
+/// member version 5, and later those that a command of release 0.4.0 has submitted. The latter get new `proofs`.
+async fn remove_unscreened_lines<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    records: &mut [Result<PaymentRecord, ApiError>],
+    proofs: &mut [Result<AdviceProof, BackendError>],
+    compact: bool,
+) -> Result<(), ApiError> {
+    let screens_lines = gateway.backend.get_key_encoding() >= curlew_rules::KeyEncoding::V5;
+    let (mut unopened_records, mut unopened_proofs) = (Vec::new(), Vec::new());
+    for (record, proof) in records.iter_mut().flatten().zip(proofs) {
+        let is_unopened = matches!(proof, Err(BackendError::Conflict | BackendError::Mismatch(_)));
+        if record.other_address_lines.is_empty() || (screens_lines && !is_unopened) {
+            continue;
+        }
+        record.other_address_lines.clear();
+        if screens_lines {
+            unopened_records.push(record.clone());
+            unopened_proofs.push(proof);
+        }
+    }
+    if unopened_records.is_empty() {
+        return Ok(());
+    }
+    let state = gateway.clone();
+    let convert_records = move || {
+        let payments = unopened_records.iter().map(|it| convert_own_payment(&state.config, it));
+        payments.collect::<Result<Vec<_>, _>>()
+    };
+    let payments =
+        tokio::task::spawn_blocking(convert_records).await.map_err(BackendError::from)??;
+    let new_proofs =
+        gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
+    for (proof, new_proof) in unopened_proofs.into_iter().zip(new_proofs) {
+        *proof = new_proof;
+    }
+    Ok(())
 }
 
 /// Verify the advices for received payments

@@ -57,13 +57,15 @@ async fn check_body<B: GatewayBackend>(
     query: CheckQuery,
 ) -> Result<(RecordList<Result<PaymentCheck, ApiError>>, Vec<NewPayment>), ApiError> {
     let (version, policy) = gateway.backend.get_policy()?;
+    let encoding = gateway.backend.get_key_encoding();
     let check_all = move || {
         let RecordList { records, is_array } = parse_payment_records(&gateway.config, &body)?;
         let mut payments = Vec::with_capacity(records.len());
         let check = |item: Result<PaymentRecord, ApiError>| {
             let mut record = item?;
             record.allow_larger_size_class |= query.allow_larger_size_class;
-            let (check, payment) = check_payment(&gateway.config, version, &policy, record)?;
+            let (check, payment) =
+                check_payment(&gateway.config, version, &policy, encoding, record)?;
             payments.push(payment);
             Ok(check)
         };
@@ -76,13 +78,15 @@ fn check_payment(
     config: &ApiConfig,
     policy_version: u64,
     policy: &Policy,
+    encoding: curlew_rules::KeyEncoding,
     record: PaymentRecord,
 ) -> Result<(PaymentCheck, NewPayment), ApiError> {
-    let new = validate_payment(config, Some(policy), &record)?;
+    let new = validate_payment(config, Some(policy), encoding, &record)?;
     new.error.clone().map_or(Ok(()), Err)?;
     policy.check_eligibility(&new.payment)?;
-    let [_, is_within_limit, is_unlisted] = policy.evaluate(&new.payment)?.to_bits();
-    let key_count = policy.get_public_terms(&new.payment)?.size_class.key_count();
+    let payment = new.payment.to_encoding(encoding);
+    let [_, is_within_limit, is_unlisted] = policy.evaluate(&payment)?.to_bits();
+    let key_count = policy.get_public_terms(&payment)?.size_class.key_count();
     let matches = if is_unlisted { Vec::new() } else { record.list_matches(policy) };
     let ambiguous_matches = matches.iter().filter(|it| it.1 == SanctionsMatch::Ambiguous);
     let check = PaymentCheck {
@@ -93,7 +97,9 @@ fn check_payment(
         sanctions_match: matches.iter().map(|it| it.1).min(),
         ambiguous_fields: ambiguous_matches.map(|it| it.0.clone()).collect(),
         matched_fields: matches.into_iter().map(|it| it.0).collect(),
-        unstored_key_count: policy.count_unstored_keys(&new.payment, key_count) as u64,
+        unstored_key_count: policy.count_unstored_keys(&payment, key_count) as u64,
+        upgraded_key_count: Some(policy.count_needed_keys(&new.payment) as u64)
+            .filter(|&count| count > key_count as u64),
     };
     Ok((check, new))
 }

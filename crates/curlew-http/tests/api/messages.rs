@@ -148,6 +148,24 @@ async fn invalid_body_names_its_cause_and_queues_nothing() {
 }
 
 #[tokio::test]
+async fn check_shows_the_size_class_and_the_verdict_of_the_member_version() {
+    let fixture = Fixture::start().await;
+    let numbers = String::from_iter((0..12).map(|index| format!("/77070838{index:02}")));
+    let text = format_message(&[&format!("Knot{numbers}"), &format!("Knot c/o{LISTED_PARTY}")]);
+    let query = CheckQuery::default();
+    fixture.backend.lock_state().has_earlier_keys = true;
+    let checks = fixture.client.check_messages(text.clone(), &query).await.unwrap();
+    assert!(checks[0].as_ref().unwrap().upgraded_key_count > Some(12));
+    let check = checks[1].as_ref().unwrap();
+    assert_eq!((check.sanctions, check.upgraded_key_count), (Verdict::Pass, None));
+
+    fixture.backend.lock_state().has_earlier_keys = false;
+    let checks = fixture.client.check_messages(text, &query).await.unwrap();
+    assert_eq!(checks[0].as_ref().unwrap_err().field.as_deref(), Some("size_class"));
+    assert_eq!(checks[1].as_ref().unwrap().sanctions, Verdict::Fail);
+}
+
+#[tokio::test]
 async fn client_gets_a_result_for_each_transaction() {
     let fixture = start_deciding_fixture().await;
     let names = String::from_iter((0..20).map(|index| format!("</Nm><Nm>Party {index}")));

@@ -45,7 +45,7 @@ impl Fixture {
             directory.path().join(name)
         };
         let mut config = ApiConfig {
-            size_class: SizeClass::DEFAULT,
+            size_class: SizeClass::Twelve,
             member_codes: None,
             listen_address: "127.0.0.1:0".parse().unwrap(),
             certificate_file: write_file("certificate.pem", &certificate),

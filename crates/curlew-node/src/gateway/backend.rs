@@ -202,6 +202,10 @@ impl GatewayBackend for Backend {
         self.driver.readiness.borrow().clone().map_err(create_unavailable_error)
     }
 
+    fn get_key_encoding(&self) -> curlew_rules::KeyEncoding {
+        self.driver.get_network().member_version().config().key_encoding
+    }
+
     fn get_genesis(&self) -> serde_json::Value {
         serde_json::json!(self.identity.network.genesis())
     }
@@ -515,6 +519,7 @@ impl GatewayBackend for Backend {
                     .map(|&id| network.get_name(NodeId::Auditor(id)))
                     .collect(),
                 pending_payment_count: gateway.pending_count() as u64,
+                member_version: Some(gateway.network().member_version().into()),
                 first_revised_position: gateway.network().first_revised_position(),
                 first_uetr_position: gateway
                     .network()

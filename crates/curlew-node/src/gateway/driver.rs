@@ -48,7 +48,7 @@ pub(super) struct Driver {
     pub(super) endpoint: Endpoint<NodeId>,
     router: Router,
     /// The links to the member's other gateway processes, if it has any.
-    replica_endpoint: Option<Endpoint<NodeId>>,
+    pub(super) replica_endpoint: Option<Endpoint<NodeId>>,
     /// Bounded by the requests in progress at the member's processes.
     advice_commands: mpsc::UnboundedSender<AdviceCommand>,
     /// Whether the advice log has recorded any loss that `restore-advices` must repair.

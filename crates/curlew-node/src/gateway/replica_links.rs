@@ -84,10 +84,12 @@ async fn prefetch_inputs(backend: Backend, mut receiver: mpsc::Receiver<Input>) 
 }
 
 async fn send_inputs(driver: &DriverHandle, inputs: Vec<Input>) {
-    let handle_inputs = |Driver { gateway, clock, .. }: &mut Driver| {
+    let handle_inputs = |Driver { gateway, clock, replica_endpoint, .. }: &mut Driver| {
         for input in inputs {
             match input {
                 Input::Connection(peer, is_connected) => {
+                    let versions = replica_endpoint.as_ref().map(Endpoint::list_peer_versions);
+                    gateway.set_replica_versions(&versions.unwrap_or_default());
                     gateway.handle_connection(peer, is_connected)
                 }
                 Input::Frame(sender, frame) => {

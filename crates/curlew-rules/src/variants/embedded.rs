@@ -1,5 +1,7 @@
 //! Finds the identifiers inside a value by their structure and check digits, whatever surrounds them.
 
+mod numbers;
+
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -60,6 +62,9 @@ const BIC_LENGTH: usize = 8;
 /// The check digits, and those of a bank code or an account number.
 const MIN_IBAN_DIGIT_COUNT: usize = 6;
 
+/// That of the last of [`IBAN_COUNTRIES`].
+const MAX_IBAN_LENGTH: usize = 33;
+
 /// ISO 17442.
 const LEI_LENGTH: usize = 20;
 
@@ -100,6 +105,8 @@ pub(super) struct Embedded {
     pub(super) any_branch_key: Option<ScreeningKey>,
     /// Those that the value may have by chance.
     pub(super) candidates: Vec<Candidate>,
+    /// The further ones of [`KeyEncoding::V5`](crate::KeyEncoding::V5).
+    pub(super) part_candidates: Vec<Candidate>,
 }
 
 /// The letters and digits of a value.
@@ -119,7 +126,7 @@ impl Embedded {
     /// `text` has [unified characters](super::party_keys::unify_characters).
     pub(super) fn find(text: &str) -> Self {
         // A BIC alone has its exact key.
-        if text.len() <= BIC_LENGTH {
+        if text.len() < BIC_LENGTH || (text.len() == BIC_LENGTH && crate::is_bic(text.as_bytes())) {
             return Self::default();
         }
         Scanner::scan_text(text, Self::find_all)
@@ -135,6 +142,17 @@ impl Embedded {
         scanner.find_leis();
         scanner.find_long_words();
         scanner.find_bics();
+        if scanner.remove_doubtful_identifiers() {
+            let result = std::mem::take(&mut scanner.result);
+            scanner.find_leis();
+            scanner.find_long_words();
+            scanner.find_bics();
+            let Self { keys, candidates, .. } = std::mem::replace(&mut scanner.result, result);
+            let keys = keys.into_iter().map(|key| (Rank::Probable, key));
+            scanner.result.part_candidates.extend(keys.chain(candidates));
+        }
+        scanner.find_bic_words();
+        scanner.find_numbers();
         scanner.result
     }
 }
@@ -163,6 +181,8 @@ pub fn list_embedded_identifiers(text: &str) -> Vec<String> {
     };
     Scanner::scan_text(&text, |mut scanner| {
         scanner.find_ibans();
+        add_ranges(&scanner, &scanner.established);
+        scanner.remove_doubtful_identifiers();
         let is_lei = |range: &Range<usize>| {
             // A list may join an LEI to the next label, or print it in groups.
             let is_grouped = scanner.is_aligned(range)
@@ -172,7 +192,6 @@ pub fn list_embedded_identifiers(text: &str) -> Vec<String> {
                 && scanner.code[range.clone()].iter().any(u8::is_ascii_alphabetic)
                 && scanner.has_lei_syntax(range)
         };
-        add_ranges(&scanner, &scanner.established);
         add_ranges(&scanner, &Vec::from_iter(scanner.iter_windows(LEI_LENGTH).filter(is_lei)));
     });
     // Testing a wallet's checksum at every offset of prose would take most of the time of loading a list.
@@ -317,6 +336,19 @@ impl Scanner<'_> {
         self.established.iter().any(|it| it.start <= range.start && range.end <= it.end)
     }
 
+    /// One in 97 texts such as `addresses 926900…` has the check digits of an IBAN that starts within a word. It must
+    /// not hide what it overlaps. Returns whether there was such an identifier.
+    fn remove_doubtful_identifiers(&mut self) -> bool {
+        let (mut established, count) = (self.established.clone(), self.established.len());
+        established.retain(|range| {
+            let has_one_case = || self.characters[range.clone()] == self.code[range.clone()];
+            self.is_aligned(range)
+                || (self.is_within_word(range) && (has_one_case() || range.len() > MAX_IBAN_LENGTH))
+        });
+        self.established = established;
+        self.established.len() < count
+    }
+
     fn add_identifier(&mut self, range: Range<usize>) {
         // A whole value has its exact key.
         if range.len() < self.code.len() {
@@ -459,6 +491,22 @@ impl Scanner<'_> {
                     _ => Rank::Remote,
                 };
                 self.add_candidate(rank, end - TAIL_LENGTH..end);
+            }
+        }
+    }
+
+    /// Adds each word in one letter case that may be a BIC which a list has without its label.
+    fn find_bic_words(&mut self) {
+        for word in self.list_words(BIC_LENGTH) {
+            let (code, characters) = (&self.code[word.clone()], &self.characters[word]);
+            if code.len() < self.code.len()
+                && crate::is_bic(code)
+                && code[..BIC_LENGTH].iter().all(u8::is_ascii_alphabetic)
+                && (code == characters || !characters.iter().any(u8::is_ascii_uppercase))
+                && !is_common_word(code)
+            {
+                let key = ScreeningKey::for_bic_word(&code[..BIC_LENGTH]);
+                self.result.part_candidates.push((Rank::Possible, key));
             }
         }
     }

@@ -493,7 +493,7 @@ fn add_name_parts((given_names, family_name): (Vec<&str>, String), keys: &mut Ve
 }
 
 /// Whether `letter` is of a script in which one character is a whole name, such as Han.
-fn is_syllabic(letter: char) -> bool {
+pub(super) fn is_syllabic(letter: char) -> bool {
     letter.is_alphabetic()
         && matches!(letter, '\u{2e80}'..='\u{a4cf}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..)
 }

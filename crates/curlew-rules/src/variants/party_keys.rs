@@ -12,6 +12,7 @@ use super::identifiers::{
     remove_label_word, split_all_ibans,
 };
 use super::names::{derive_reduced_key, derive_single_name_key, has_business_term};
+use super::parts::add_part_candidates;
 use super::remarks::{Start, insert_separators, iter_numbers, list_starts, list_trailing_names};
 use crate::normalization::{NormalizedText, has_byte};
 use crate::{PartyKind, ScreeningKey, is_screened};
@@ -22,8 +23,18 @@ pub(crate) enum Rank {
     /// A BIC with a digit.
     Bic,
     Probable,
+    /// A name that is more likely a street with its number. [`KeyEncoding::V4`](crate::KeyEncoding::V4) ranks it
+    /// as probable.
+    Street,
     Possible,
     Remote,
+}
+
+impl Rank {
+    /// Whether every transaction stores a candidate of this rank, from [`KeyEncoding::V5`](crate::KeyEncoding::V5) on.
+    pub(crate) fn is_likely(self) -> bool {
+        self <= Self::Probable
+    }
 }
 
 /// The key of a reading that a value may have by chance.
@@ -39,17 +50,29 @@ pub(crate) struct ValueKeys {
     pub(crate) base_keys: SmallVec<[ScreeningKey; 6]>,
     /// Those of the identifiers within the value.
     pub(crate) embedded_keys: SmallVec<[ScreeningKey; 2]>,
+    /// Those of [`KeyEncoding::V4`](crate::KeyEncoding::V4).
     pub(crate) candidates: Vec<Candidate>,
+    /// Those that [`KeyEncoding::V5`](crate::KeyEncoding::V5) adds.
+    pub(crate) part_candidates: Vec<Candidate>,
 }
 
 impl ValueKeys {
     /// Reuses those of the `former_keys` of `text` that have not changed.
     pub(crate) fn derive(text: &str, former_keys: &PartyKeys) -> Self {
+        let mut keys = Self::derive_whole(text, former_keys);
+        if is_screened(text) {
+            add_part_candidates(text, &mut keys.part_candidates);
+        }
+        keys
+    }
+
+    /// Like [`Self::derive`], without the keys of each part as a value of its own.
+    pub(super) fn derive_whole(text: &str, former_keys: &PartyKeys) -> Self {
         if !is_screened(text) {
             return Self::default();
         }
         let unified_text = &*unify_characters(text);
-        let Embedded { mut keys, bank_keys, any_branch_key, mut candidates } =
+        let Embedded { mut keys, bank_keys, any_branch_key, mut candidates, part_candidates } =
             Embedded::find(unified_text);
         // A comma precedes a given name, and no branch code.
         keys.extend(bank_keys.into_iter().chain(any_branch_key.filter(|_| !text.contains(','))));
@@ -66,11 +89,23 @@ impl ValueKeys {
         }
         let base_keys =
             derive_base_keys(unified_text, Some(former_keys).filter(|_| unified_text == text));
-        Self { base_keys, embedded_keys: keys, candidates }
+        Self { base_keys, embedded_keys: keys, candidates, part_candidates }
+    }
+
+    /// Returns every key as a candidate, for an address line that is no party. Only its identifiers, and a name
+    /// after a mark such as `c/o`, are likely.
+    pub(crate) fn into_address_candidates(self) -> impl Iterator<Item = Candidate> {
+        let keys =
+            self.base_keys.into_iter().chain(self.embedded_keys).map(|it| (Rank::Possible, it));
+        let candidates = self.candidates.into_iter().map(|(rank, key)| match rank {
+            Rank::Probable => (Rank::Possible, key),
+            _ => (rank, key),
+        });
+        keys.chain(candidates).chain(self.part_candidates)
     }
 
     pub(crate) fn into_keys(self) -> Vec<ScreeningKey> {
-        let candidate_keys = self.candidates.into_iter().map(|(_, key)| key);
+        let candidate_keys = self.candidates.into_iter().chain(self.part_candidates).map(|it| it.1);
         self.base_keys.into_iter().chain(self.embedded_keys).chain(candidate_keys).collect()
     }
 }
@@ -79,6 +114,9 @@ fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
     let mut names = Vec::new();
     for (name, start) in list_starts(text) {
         match start {
+            Start::Name if name.contains(char::is_numeric) && !has_business_term(name) => {
+                names.push((name, Rank::Street));
+            }
             Start::Name => names.push((name, Rank::Probable)),
             Start::SingleName => {
                 candidates.extend(derive_single_name_key(name).map(|key| (Rank::Possible, key)));

@@ -13,15 +13,15 @@ use super::words::Words;
 const MAX_SEPARATOR_COUNT: usize = 12;
 
 /// A shorter number beside other text is more likely a postal code than an identifier.
-const MIN_NUMBER_DIGIT_COUNT: usize = 7;
+pub(super) const MIN_NUMBER_DIGIT_COUNT: usize = 7;
 
 /// The words that start another name.
-const NAME_MARKS: [&str; 10] =
+pub(super) const NAME_MARKS: [&str; 10] =
     ["a.k.a.", "a/k/a", "aka", "c/o", "d/b/a", "dba", "f.k.a.", "f/k/a", "fka", "t/a"];
 
 /// How a character separates two parts of a value.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Separator {
+pub(super) enum Separator {
     /// May also precede given names, as in `Doe, Jane` and `DOE/JANE`.
     Comma,
     /// Is rare within a name.
@@ -30,12 +30,17 @@ enum Separator {
     Inner,
 }
 
-/// Returns the offsets at which each separator of `text` starts and ends.
+/// Returns the first of [`iter_separators`].
 fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
     if text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b' ') {
         return SmallVec::new();
     }
-    let separators = text.char_indices().filter_map(|(start, character)| {
+    iter_separators(text).take(MAX_SEPARATOR_COUNT).collect()
+}
+
+/// Returns the offsets at which each separator of `text` starts and ends.
+pub(super) fn iter_separators(text: &str) -> impl Iterator<Item = (usize, usize, Separator)> {
+    text.char_indices().filter_map(|(start, character)| {
         let end = start + character.len_utf8();
         let is_spaced = || text[..start].ends_with(' ') || text[end..].starts_with(' ');
         let separator = match character {
@@ -51,8 +56,7 @@ fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
             _ => return None,
         };
         Some((start, end, separator))
-    });
-    separators.take(MAX_SEPARATOR_COUNT).collect()
+    })
 }
 
 fn is_number(word: &str) -> bool {
@@ -166,7 +170,7 @@ pub(super) fn list_trailing_names(text: &str) -> Vec<&str> {
 }
 
 /// Whether `text` is like the end of `Doe, Roe and Poe`, and not one of the countries of that form.
-fn is_pair_of_partners(text: &str) -> bool {
+pub(super) fn is_pair_of_partners(text: &str) -> bool {
     let mut words = text.split_whitespace();
     let is_any = |word: Option<&str>, terms: &[&str]| {
         terms.iter().any(|term| word.is_some_and(|it| it.eq_ignore_ascii_case(term)))

@@ -3,8 +3,9 @@
 use std::pin::pin;
 
 use clap::Args;
-use curlew_client::api::{PaymentCheck, Problem};
+use curlew_client::api::{PaymentCheck, PaymentRecord, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
+use curlew_formats::OTHER_LINES_COLUMN;
 use futures::{TryStreamExt, stream};
 
 use super::arguments::{PaymentFileArguments, TargetArguments};
@@ -12,7 +13,7 @@ use crate::bulk::{CHUNK_CONCURRENCY, RequestSplitter, send_by_member};
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{MAX_ERROR_COUNT, Row, fail_on_errors};
 
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 10] = [
     "member",
     "payment_id",
     "counterparty_limit",
@@ -22,6 +23,7 @@ const COLUMNS: [&str; 9] = [
     "policy_version",
     "unstored_key_count",
     "ambiguous_fields",
+    "upgraded_key_count",
 ];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 6;
@@ -52,11 +54,14 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
     let (mut writer, mut errors) =
         (RowWriter::open_stdout(format, &COLUMNS[..column_count])?, Vec::new());
     let (mut partly_stored_count, mut has_match) = (0, false);
+    let (mut oversized_count, mut upgraded_key_count) = (0, None);
     while let Some(chunk) = results.try_next().await? {
         for ((line, record), result) in chunk {
             match result {
                 Ok(check) => {
                     partly_stored_count += u64::from(check.unstored_key_count > 0);
+                    oversized_count += u64::from(check.upgraded_key_count.is_some());
+                    upgraded_key_count = upgraded_key_count.max(check.upgraded_key_count);
                     has_match |= !check.matched_fields.is_empty();
                     for field in &check.ambiguous_fields {
                         let cause = format!(
@@ -75,6 +80,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
                         check.policy_version.into(),
                         check.unstored_key_count.into(),
                         Cell::List(&check.ambiguous_fields),
+                        check.upgraded_key_count.into(),
                     ];
                     writer.write_row(&cells[..column_count])?;
                 }
@@ -93,8 +99,14 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
     if partly_stored_count > 0 {
         print_notice!(
             "warning: {partly_stored_count} payments have readings of their parties that exceed the size \
-             class, which a re-audit cannot screen (`unstored_key_count` in JSON); check them again after \
-             the list changes"
+             class, which a re-audit cannot screen (`unstored_key_count` in JSON); from member version 5 on, \
+             all of those are unlikely ones. Check the payments again after the list changes"
+        );
+    }
+    if let Some(key_count) = upgraded_key_count {
+        print_notice!(
+            "warning: from member version 5 on, {oversized_count} payments exceed their size class and are \
+             rejected; they need up to {key_count} keys, so raise `size_class` in the gateway's configuration"
         );
     }
     fail_on_errors(errors)
@@ -110,7 +122,21 @@ async fn check_rows(
     let mut results = Vec::with_capacity(rows.len());
     for request in records.chunk_by(|left, right| left.0 == right.0) {
         let payments = Vec::from_iter(request.iter().map(|&(_, record)| record));
-        results.extend(client.check_payments(&payments).await?);
+        let mut checks = client.check_payments(&payments).await?;
+        // A gateway of release 0.4.0 refuses the field. Asking for its status would make it send a query.
+        let is_refused = |problem: &Problem| {
+            problem.kind == ProblemKind::MalformedRequest
+                && problem.field.as_deref() == Some(OTHER_LINES_COLUMN)
+        };
+        if checks.iter().any(|check| check.as_ref().is_err_and(is_refused)) {
+            let remove_lines = |record: &&PaymentRecord| PaymentRecord {
+                other_address_lines: Vec::new(),
+                ..(*record).clone()
+            };
+            let records = Vec::from_iter(payments.iter().map(remove_lines));
+            checks = client.check_payments(&Vec::from_iter(&records)).await?;
+        }
+        results.extend(checks);
     }
     Ok(results)
 }

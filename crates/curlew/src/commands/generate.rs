@@ -82,7 +82,7 @@ pub fn run_generate(arguments: &GenerateArguments, format: Format) -> anyhow::Re
     let mut writer = RowWriter::open_stdout(format, &PAYMENT_COLUMNS)?;
     for index in progress::create_bar("generating", arguments.count).wrap_iter(0..arguments.count) {
         let record = workload.generate_payment(index);
-        write_payment_row(&mut writer, &record, "", [false; 4])?;
+        write_payment_row(&mut writer, &record, "", [false; 5])?;
         if arguments.write_balances.is_some() {
             evaluator.add_transaction(&record.to_payment(&members)?);
         }

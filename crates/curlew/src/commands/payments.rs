@@ -8,8 +8,8 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
 use curlew_formats::{
-    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, ORIGINAL_ID_COLUMN, PAYMENT_COLUMNS,
-    REFERENCES_COLUMN, format_former_fields, is_balance_file,
+    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, ORIGINAL_ID_COLUMN, OTHER_LINES_COLUMN,
+    PAYMENT_COLUMNS, REFERENCES_COLUMN, format_former_fields, is_balance_file,
 };
 use curlew_rules::{PaymentRecord, format_amount};
 
@@ -170,7 +170,8 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
         return print_balances(&file, days, format);
     }
     ensure!(days.is_none(), "--date applies to balances, and {} has none", file.path().display());
-    let [has_returns, has_references, has_address_words] = [false; 3].map(AtomicBool::new);
+    let [has_returns, has_references, has_address_words, has_other_lines] =
+        [false; 4].map(AtomicBool::new);
     let summary = file.check_rows(|record, _| {
         if record.original_payment_id.is_some() {
             has_returns.store(true, Ordering::Relaxed);
@@ -180,6 +181,9 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
         }
         if !record.address_words.is_empty() {
             has_address_words.store(true, Ordering::Relaxed);
+        }
+        if !record.other_address_lines.is_empty() {
+            has_other_lines.store(true, Ordering::Relaxed);
         }
         Ok(())
     });
@@ -191,6 +195,7 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
         has_returns.into_inner(),
         has_references.into_inner() || has_former_fields,
         has_address_words.into_inner(),
+        has_other_lines.into_inner(),
         has_former_fields,
     ];
     let columns = PAYMENT_COLUMNS.into_iter().chain(select_items(CONVERSION_COLUMNS, selection));
@@ -217,10 +222,15 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
 }
 
 /// The columns that a converted file has only if a payment needs them.
-const CONVERSION_COLUMNS: [&str; 4] =
-    [ORIGINAL_ID_COLUMN, REFERENCES_COLUMN, ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN];
+const CONVERSION_COLUMNS: [&str; 5] = [
+    ORIGINAL_ID_COLUMN,
+    REFERENCES_COLUMN,
+    ADDRESS_WORDS_COLUMN,
+    OTHER_LINES_COLUMN,
+    FORMER_FIELDS_COLUMN,
+];
 
-fn select_items<T>(items: [T; 4], selection: [bool; 4]) -> impl Iterator<Item = T> {
+fn select_items<T>(items: [T; 5], selection: [bool; 5]) -> impl Iterator<Item = T> {
     items.into_iter().zip(selection).filter_map(|(item, is_selected)| is_selected.then_some(item))
 }
 
@@ -229,7 +239,7 @@ pub fn write_payment_row(
     writer: &mut RowWriter,
     record: &PaymentRecord,
     former_fields: &str,
-    selection: [bool; 4],
+    selection: [bool; 5],
 ) -> std::io::Result<()> {
     let cells = [
         record.payment_id.as_str().into(),
@@ -252,6 +262,7 @@ pub fn write_payment_row(
         record.original_payment_id.as_deref().into(),
         record.message_references.as_str().into(),
         Cell::List(&record.address_words),
+        Cell::List(&record.other_address_lines),
         former_fields.into(),
     ];
     writer.write_row(&Vec::from_iter(

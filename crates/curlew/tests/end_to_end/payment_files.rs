@@ -130,5 +130,6 @@ fn conversion_keeps_the_words_of_an_address_that_may_be_a_bic() {
             workspace.run_offline(&format!("validate {name} --output json")).expect_success();
         let records: Vec<curlew_rules::PaymentRecord> = serde_json::from_str(&text).unwrap();
         assert_eq!(records[0].address_words, ["XEVLFRPP"], "{name}");
+        assert_eq!(records[0].other_address_lines, ["Xevlfrpp Lane"], "{name}");
     }
 }

@@ -89,10 +89,10 @@ fn verdicts_and_reaudits_agree_with_screen_on_variants_and_exemptions() {
 #[test]
 fn reaudit_pass_has_its_scope_in_every_output_and_check_screens_the_unstored_keys() {
     let cluster = TestCluster::start(1);
-    // With the debtor, the creditor and the name, these fill the default class of 12 keys.
-    let identifiers = String::from_iter((0..9).map(|index| format!("X{index};")));
+    // With the debtor, the creditor and the name, these leave one key of the default class, for the likelier BIC.
+    let identifiers = String::from_iter((0..20).map(|index| format!("X{index};")));
     let row = |id, identifiers| {
-        format!("{id},m01,m02,D1,C1,1,EUR,2027-01-08,Beta Bank XEVLFRPP,{identifiers}")
+        format!("{id},m01,m02,D1,C1,1,EUR,2027-01-08,XBLKFRPPQ REFXEVLFRPPQQQQ,{identifiers}")
     };
     let header = format!("{PAYMENT_HEADER},creditor_name,other_identifiers");
     cluster.write_file("p.csv", [header, row("full", &*identifiers), row("small", "")].join("\n"));

@@ -29,7 +29,7 @@ fn submit_and_observe(cluster: &TestCluster, arguments: &str) -> Vec<Value> {
 fn every_payment_has_its_members_class_and_survives_a_change_of_it() {
     let cluster = TestCluster::create();
     let up_arguments = format!("{} --gateways-per-member 2", TestCluster::format_up_arguments(1));
-    cluster.run_command(&up_arguments).expect_success();
+    cluster.run_command(&format!("{up_arguments} --size-class 12")).expect_success();
     let key_counts = Vec::from_iter(2..=12);
     write_payments(&cluster, "m01", "a", &key_counts);
     assert_eq!(submit_and_observe(&cluster, "a.csv"), ["Twelve"; 11]);
@@ -69,7 +69,7 @@ fn replicas_with_different_classes_pad_to_the_largest() {
     cluster.run_command("cluster stop m01-g2").expect_success();
     let path = cluster.open_cluster().get_node("m01-g2").unwrap().config_file();
     let config = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(&path, config.replace("size_class = 12", "size_class = 6")).unwrap();
+    std::fs::write(&path, config.replace("size_class = 24", "size_class = 6")).unwrap();
     assert_ne!(std::fs::read_to_string(&path).unwrap(), config);
     cluster.run_command("cluster start m01-g2").expect_success();
 
@@ -83,5 +83,5 @@ fn replicas_with_different_classes_pad_to_the_largest() {
         .unwrap();
     cluster.write_file("cluster/clients/m01.toml", format!("{head}url = {tail}"));
     write_payments(&cluster, "m01", "a", &[2, 3, 4, 5, 6]);
-    assert_eq!(submit_and_observe(&cluster, "a.csv"), ["Twelve"; 5]);
+    assert_eq!(submit_and_observe(&cluster, "a.csv"), ["TwentyFour"; 5]);
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, format_person_name, is_incomplete_name,
-    is_placeholder, list_address_identifiers, list_address_words,
+    GUARANTEED_PARTY_COUNT, MAX_PARTY_LENGTH, PartyKind, PaymentRecord, format_person_name,
+    is_incomplete_name, is_placeholder, list_address_identifiers, list_address_words,
 };
 use regex::Regex;
 
@@ -64,10 +64,7 @@ pub(super) fn add_identifier_lines(
     roots: [&Element; 2],
     record: &PaymentRecord,
 ) -> Option<PaymentRecord> {
-    let mut other_lines = collect_address_lines(roots, |party| {
-        let address = party.find("PstlAdr").or(party.find("Adr"));
-        address.map(read_address_lines).unwrap_or_default().into_iter().map(str::to_owned).collect()
-    });
+    let mut other_lines = collect_address_lines(roots, copy_address_lines);
     other_lines.retain(|line| !record.address_lines.contains(line));
     let (mut lines, mut words) = (Vec::new(), BTreeSet::new());
     for line in &other_lines {
@@ -83,6 +80,32 @@ pub(super) fn add_identifier_lines(
         address_words: words.into_iter().collect(),
         ..record.clone()
     })
+}
+
+/// Returns the address lines that `record` does not have as a whole, sorted and distinct. A name after `c/o` may
+/// continue on the next line.
+pub(super) fn list_other_address_lines(
+    roots: [&Element; 2],
+    record: &PaymentRecord,
+) -> Vec<String> {
+    let lines = collect_address_lines(roots, |party| {
+        let lines = copy_address_lines(party);
+        let pairs = lines.windows(2).filter(|pair| CARE_OF.is_match(&pair[0]));
+        [Vec::from_iter(pairs.map(|pair| pair.join(" "))), lines].concat()
+    });
+    let known_lines = HashSet::<_>::from_iter(&record.address_lines);
+    let mut other_lines = BTreeSet::new();
+    for line in lines.iter().filter(|line| !known_lines.contains(line)) {
+        // The schema allows 70 characters, and is not checked.
+        let characters = Vec::from_iter(line.chars());
+        other_lines.extend(characters.chunks(MAX_PARTY_LENGTH).map(String::from_iter));
+    }
+    other_lines.into_iter().collect()
+}
+
+fn copy_address_lines(party: &Element) -> Vec<String> {
+    let address = party.find("PstlAdr").or(party.find("Adr"));
+    address.map(read_address_lines).unwrap_or_default().into_iter().map(str::to_owned).collect()
 }
 
 /// Makes `record` also screen the values that only `second`, its reading in another encoding, has.

@@ -39,6 +39,8 @@ pub struct State {
     pub finality: Finality,
     /// Whether a successful `check_recency` applies a block that voids every payment.
     pub has_unapplied_void: bool,
+    /// Whether the member version is 4.
+    pub has_earlier_keys: bool,
     /// The `is_ambiguous` of the `OutdatedStatement` errors that the next submissions get, the last first.
     pub outdated_statements: Vec<bool>,
     /// Whether statements are refused as `TotalsNotFixed`.

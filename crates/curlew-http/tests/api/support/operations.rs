@@ -66,6 +66,13 @@ impl GatewayBackend for TestBackend {
         self.lock_state().excess_delay
     }
 
+    fn get_key_encoding(&self) -> curlew_rules::KeyEncoding {
+        match self.lock_state().has_earlier_keys {
+            true => curlew_rules::KeyEncoding::V4,
+            false => curlew_rules::KeyEncoding::V5,
+        }
+    }
+
     fn get_genesis(&self) -> Value {
         json!({"network": "test"})
     }

@@ -12,15 +12,16 @@ pub struct KeyEncodingStart(u64);
 
 impl KeyEncodingStart {
     /// A roster from before release 0.4.0 has only earlier transactions, so the verdicts and certificates
-    /// that those releases recorded have the mark too.
+    /// that those releases recorded have the mark too. Until member version 5, new payments have the keys of 0.4.0.
     pub fn from_network(network: &Network) -> Self {
         const {
             assert!(
-                matches!(ProtocolVersion::LATEST.config().key_encoding, KeyEncoding::V4),
+                matches!(ProtocolVersion::LATEST.config().key_encoding, KeyEncoding::V5),
                 "the marks must end at the version of a later key encoding once that is in force"
             )
         };
-        Self(network.get_first_position(ProtocolVersion::V4).unwrap_or(u64::MAX))
+        let start = network.get_first_member_position(ProtocolVersion::V5);
+        Self(start.or(network.get_first_position(ProtocolVersion::V4)).unwrap_or(u64::MAX))
     }
 
     /// Whether a re-audit of `rule` at `position` has the mark `earlier_key_encoding`.
@@ -41,6 +42,7 @@ mod tests {
             (2, (KeyEncoding::V2, true)),
             (3, (KeyEncoding::V3, true)),
             (4, (KeyEncoding::V4, false)),
+            (5, (KeyEncoding::V5, false)),
         ] {
             let network =
                 Network::new(Genesis { version, ..serde_json::from_str(text).unwrap() }).unwrap();

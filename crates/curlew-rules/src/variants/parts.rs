@@ -1,0 +1,159 @@
+//! Screens each part of a value, so that text beyond a separator does not hide a party.
+
+use super::PartyKeys;
+use super::given_names::{is_homonym, parse_given_names};
+use super::names::{derive_reduced_key, is_distinctive_name, is_legal_form, is_syllabic};
+use super::party_keys::{Candidate, Rank, ValueKeys, unify_characters};
+use super::remarks::{NAME_MARKS, Separator, is_given_names, is_pair_of_partners, iter_separators};
+use super::words::Words;
+use crate::normalization::has_byte;
+use crate::{PartyKind, ScreeningKey, is_screened};
+
+/// Further spellings of [`NAME_MARKS`].
+const OTHER_MARKS: [&str; 7] = ["a.k.a", "f.k.a", "c / o", "c/ o", "c /o", "care of", "℅"];
+
+/// The most segments of one name, as in `Doe, Jane (Janie), Jr.`.
+const MAX_SEGMENT_COUNT: usize = 4;
+
+/// A shorter word after a comma or a dash is mostly an ordinary one, as in `Example Fund - Value`.
+const MIN_WORD_LENGTH: usize = 7;
+
+/// A shorter word with a digit is a house number or a postal code.
+const MIN_CODE_LENGTH: usize = 6;
+
+/// Appends the candidates of the parts of `text`.
+pub(super) fn add_part_candidates(text: &str, candidates: &mut Vec<Candidate>) {
+    if !has_byte(text.as_bytes(), |byte| !byte.is_ascii_alphanumeric()) {
+        return;
+    }
+    // Unification turns a line break into a space.
+    let lines = text.contains(['\n', '\r', '\t']).then(|| text.replace(['\n', '\r', '\t'], ";"));
+    let text = &*unify_characters(lines.as_deref().unwrap_or(text));
+    let parts = split_parts(text);
+    for &(part, follows_mark) in &parts {
+        let part = if parts.len() > 1 { trim_part(part) } else { part };
+        if parts.len() > 1 && is_screened(part) && (may_be_name(part) || is_code(part)) {
+            let name_key = derive_reduced_key(part).filter(|_| follows_mark);
+            candidates.extend(name_key.map(|key| (Rank::Probable, key)));
+            let keys = ValueKeys::derive_whole(part, &PartyKeys::derive(part, PartyKind::Name));
+            candidates.extend(keys.into_keys().into_iter().map(|key| (Rank::Possible, key)));
+        }
+        add_segment_candidates(part, candidates);
+    }
+    if text.contains('@') {
+        let words = text.split(|it: char| it.is_whitespace() || ",;:|/()[]<>".contains(it));
+        let addresses = words.filter(|word| word.contains('@'));
+        let keys = addresses.map(ScreeningKey::from_name);
+        candidates.extend(keys.map(|key| (Rank::Probable, key)));
+    }
+}
+
+/// Splits `text` wherever another value certainly starts, and returns whether each part follows a mark such as `c/o`.
+fn split_parts(text: &str) -> Vec<(&str, bool)> {
+    let (mut parts, mut start, mut follows_mark, mut is_word_start) = (Vec::new(), 0, false, true);
+    for (offset, character) in text.char_indices() {
+        if offset >= start {
+            let is_entity = || text[..offset].to_ascii_lowercase().ends_with("&amp");
+            let mark_length = is_word_start.then(|| measure_mark(text, offset)).flatten();
+            let is_separator = character == '|' || (character == ';' && !is_entity());
+            if let Some(length) = mark_length.or(is_separator.then_some(1)) {
+                parts.push((&text[start..offset], follows_mark));
+                (start, follows_mark) = (offset + length, mark_length.is_some());
+            }
+        }
+        is_word_start = !character.is_alphanumeric();
+    }
+    parts.push((&text[start..], follows_mark));
+    parts
+}
+
+/// Returns the length of the mark that starts at `offset` of `text`.
+fn measure_mark(text: &str, offset: usize) -> Option<usize> {
+    NAME_MARKS.iter().chain(&OTHER_MARKS).find_map(|mark| {
+        let (word, rest) = text[offset..].split_at_checked(mark.len())?;
+        if !word.eq_ignore_ascii_case(mark) {
+            return None;
+        }
+        // `Aka` and a leading `AKA` are names.
+        let is_name = mark.bytes().all(|byte| byte.is_ascii_alphabetic())
+            && (offset == 0 || (word != *mark && word.contains(char::is_lowercase)));
+        let ends_word = !word.ends_with(char::is_alphabetic)
+            || !rest.starts_with(char::is_alphanumeric)
+            || (word.ends_with("/o") && rest.starts_with(char::is_uppercase));
+        (ends_word && !is_name).then_some(mark.len())
+    })
+}
+
+/// Returns `part` without the punctuation that belongs to its neighbours, as in `(c/o Jane Doe)`.
+fn trim_part(part: &str) -> &str {
+    let part = part.trim_start_matches(|it| " ,:.-–—/)]".contains(it));
+    let part = part.trim_end_matches(|it| " ,:-–—/([".contains(it));
+    if part.contains(['(', '[']) { part } else { part.trim_end_matches([')', ']']) }
+}
+
+fn may_be_name(text: &str) -> bool {
+    is_distinctive_name(text) || text.contains(is_syllabic)
+}
+
+fn is_code(text: &str) -> bool {
+    text.len() >= MIN_CODE_LENGTH && !text.contains(' ') && text.contains(char::is_numeric)
+}
+
+/// Appends the names that start after a comma, a dash, a colon, a slash or a bracket of `text`. Those also
+/// occur within one name, so its given names and its legal form are no names of their own.
+fn add_segment_candidates(text: &str, candidates: &mut Vec<Candidate>) {
+    let is_hyphen = |&(start, end, it): &(usize, usize, Separator)| {
+        it == Separator::Inner && &text[start..end] == "-"
+    };
+    let separators = Vec::from_iter(iter_separators(text).filter(|it| !is_hyphen(it)));
+    let get_end = |index: usize| separators.get(index).map_or(text.len(), |it| it.0);
+    let get_segment = |index: usize| text[separators[index].1..get_end(index + 1)].trim();
+    for (index, &(offset, start, separator)) in separators.iter().enumerate() {
+        let segment = get_segment(index);
+        let continues_name = || {
+            separator == Separator::Comma
+                && !segment.contains(is_syllabic)
+                && (is_given_names(segment) || is_pair_of_partners(segment))
+        };
+        if text[offset..].starts_with([')', ']']) || is_legal_form(segment) || continues_name() {
+            continue;
+        }
+        let is_bracketed = separator == Separator::Inner;
+        for next in index + 1..=separators.len().min(index + MAX_SEGMENT_COUNT) {
+            let has_next = next < separators.len() && !get_segment(next).is_empty();
+            let closes_bracket = is_bracketed && text[get_end(next)..].starts_with([')', ']']);
+            // `Acme` in `London, Acme, Inc.` and `Moscow` in `Acme (Moscow) Trading` are no whole names.
+            if !(has_next && (closes_bracket || is_legal_form(get_segment(next)))) {
+                add_name(text[start..get_end(next)].trim(), candidates);
+            }
+            if closes_bracket && !text[start..get_end(next)].contains(['(', '[']) {
+                break;
+            }
+        }
+    }
+}
+
+/// One word is more often a town or a product than a party, and vessels and aliases have such names. It
+/// therefore matches only an organization, as it would with the legal form `Co`. A known town or given name is no party.
+fn add_name(name: &str, candidates: &mut Vec<Candidate>) {
+    let mut add_key = |key| candidates.push((Rank::Possible, key));
+    let words = Words::new(name);
+    if is_homonym(&words) || (words.word_count() == 1 && parse_given_names(name).is_some()) {
+        return;
+    }
+    if is_code(name) && name.contains(char::is_alphabetic) {
+        ScreeningKey::derive_all(name, PartyKind::Name).into_iter().for_each(add_key);
+    } else if words.word_count() > 1 || name.contains(is_syllabic) {
+        if may_be_name(name) {
+            derive_reduced_key(name)
+                .into_iter()
+                .chain([ScreeningKey::from_name(name)])
+                .for_each(add_key);
+        }
+    } else if words.count_characters() >= MIN_WORD_LENGTH
+        && is_distinctive_name(name)
+        && let Some(key) = derive_reduced_key(&format!("{name} Co"))
+    {
+        add_key(key);
+    }
+}
