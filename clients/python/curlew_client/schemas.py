@@ -19,7 +19,6 @@ class Problem(TypedDict):
 class PaymentRecord(TypedDict):
     address_lines: NotRequired[list[str]]
     address_words: NotRequired[list[str]]
-    other_address_lines: NotRequired[list[str]]
     allow_larger_size_class: NotRequired[bool]
     amount: str
     counterparty: str
@@ -33,6 +32,7 @@ class PaymentRecord(TypedDict):
     member: str
     message_references: NotRequired[str]
     original_payment_id: NotRequired[str | None]
+    other_address_lines: NotRequired[list[str]]
     other_identifiers: NotRequired[list[str]]
     other_names: NotRequired[list[str]]
     payment_id: str

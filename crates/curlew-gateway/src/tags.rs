@@ -77,12 +77,29 @@ impl TaggedPayment {
         Self::from_id_tag(keys, derive_tag(&*keys.first, "gateway/statement-tag", &[&id]), part)
     }
 
+    /// Like [`Self::new`], with the content tags that gateways derive while `encoding` is in force.
+    pub fn with_encoding(
+        network: &Network,
+        keys: &MemberKeys,
+        payment_id: &str,
+        payment: Payment,
+        encoding: KeyEncoding,
+    ) -> Self {
+        match payment.screening_keys.has_cut_identifier() {
+            true => {
+                let form = payment.to_encoding(encoding).into_owned();
+                Self { payment, ..Self::new(network, keys, payment_id, form) }
+            }
+            false => Self::new(network, keys, payment_id, payment),
+        }
+    }
+
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
         let [content_tag, base_content_tag] = derive_content_tags(&*keys.current, id_tag, &payment);
         Self { id_tag, content_tag, base_content_tag, payment, as_of: 0, is_repetition_only: false }
     }
 
-    /// Returns a copy with the screening keys of `encoding`. The tags do not depend on those.
+    /// Returns a copy with the screening keys of `encoding`, and with the same tags.
     pub(crate) fn to_encoding(&self, encoding: KeyEncoding) -> Self {
         Self { payment: self.payment.to_encoding(encoding).into_owned(), ..*self }
     }
@@ -109,8 +126,16 @@ impl TaggedPayment {
         keys.iter().flat_map(|key| {
             let former_tag =
                 derive_content_tag(&**key, self.id_tag, &self.payment.to_canonical_bytes());
-            [derive_content_tags(&**key, self.id_tag, &self.payment)[0], former_tag]
+            self.iter_tag_pairs(&**key).map(|[tag, _]| tag).chain([former_tag])
         })
+    }
+
+    /// Returns the result of [`derive_content_tags`], and that of member version 4 if it differs.
+    fn iter_tag_pairs(&self, key: &dyn Keystore) -> impl Iterator<Item = [Tag; 2]> + use<> {
+        let has_earlier_tags = self.payment.screening_keys.has_cut_identifier();
+        let earlier_form = has_earlier_tags.then(|| self.payment.to_encoding(KeyEncoding::V4));
+        let earlier_tags = earlier_form.map(|it| derive_content_tags(key, self.id_tag, &it));
+        [derive_content_tags(key, self.id_tag, &self.payment)].into_iter().chain(earlier_tags)
     }
 
     /// Returns the key under which this content has `content_tag`, or `None` for other content.
@@ -122,7 +147,7 @@ impl TaggedPayment {
         // The attempt may be of an earlier release.
         let former_content = self.payment.to_canonical_bytes();
         keys.iter().map(Arc::as_ref).find(|&key| {
-            matches_content(derive_content_tags(key, self.id_tag, &self.payment), content_tag)
+            self.iter_tag_pairs(key).any(|tags| matches_content(tags, content_tag))
                 || derive_content_tag(key, self.id_tag, &former_content) == content_tag
         })
     }

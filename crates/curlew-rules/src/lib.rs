@@ -42,7 +42,8 @@ pub use normalization::is_bic;
 pub use objects_only::ObjectsOnly;
 pub use outcome::Outcome;
 pub use parties::{
-    GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder, is_screened, is_spreadsheet_error,
+    GUARANTEED_PARTY_COUNT, PaymentKeys, find_value_fault, is_placeholder, is_screened,
+    is_spreadsheet_error,
 };
 pub use payment::{Payment, PublicTerms, TransactionKind};
 pub use policy::{
@@ -66,8 +67,8 @@ pub use statement_record::StatementRecord;
 pub use uetr::{UNKNOWN_NUMBER_SUFFIX, format_uetr_id, is_uetr_id};
 pub use variants::{
     EntryKind, MAX_IBAN_WORD_COUNT, NameAmbiguity, PartyKeys, contains_iban,
-    derive_embedded_bic_key, derive_party_keys, derive_whole_keys, expand_exemption,
-    expand_listed_identifier, expand_listed_name, find_name_ambiguity,
+    derive_embedded_bic_key, derive_misread_bank_keys, derive_party_keys, derive_whole_keys,
+    expand_exemption, expand_listed_identifier, expand_listed_name, find_name_ambiguity,
     find_shortened_business_name, format_person_name, has_business_term, has_valid_check_digits,
     is_common_word, is_distinctive_name, is_identifier_label, is_incomplete_name, is_initial,
     is_institution, is_patronymic, is_rounded_number, list_address_identifiers, list_address_words,

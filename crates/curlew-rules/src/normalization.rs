@@ -79,15 +79,19 @@ pub(crate) fn has_byte(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
 
 /// Whether `text` has only capitalized words, and a space inside one of the fields of a BIC.
 pub(crate) fn is_written_as_name(text: &str) -> bool {
+    let is_capitalized = |word: &str| {
+        let mut letters = word.nfkc();
+        letters.next().is_some_and(char::is_uppercase)
+            && letters.next().is_some_and(char::is_lowercase)
+            && letters.all(char::is_lowercase)
+    };
+    text.split_whitespace().all(is_capitalized) && splits_bic_field(text)
+}
+
+/// Whether `text` has a space inside one of the fields of a BIC.
+pub(crate) fn splits_bic_field(text: &str) -> bool {
     let (mut offset, mut splits_field) = (0, false);
     for word in text.split_whitespace() {
-        let mut letters = word.nfkc();
-        if !letters.next().is_some_and(char::is_uppercase)
-            || !letters.next().is_some_and(char::is_lowercase)
-            || !letters.all(char::is_lowercase)
-        {
-            return false;
-        }
         splits_field |= offset > 0 && !BIC_FIELD_OFFSETS.contains(&offset);
         offset += word.nfkc().count();
     }

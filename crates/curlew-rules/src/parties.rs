@@ -7,7 +7,7 @@ use arrayvec::{ArrayString, ArrayVec};
 use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::normalization::has_byte;
+use crate::normalization::{NormalizedText, has_byte};
 use crate::record::{check_id_padding, check_length};
 use crate::variants::{
     Candidate, Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys,
@@ -81,12 +81,13 @@ enum KeyForm {
     V4,
     /// [`KeyEncoding::V3`] or [`KeyEncoding::V2`].
     WithoutCandidates,
-    V5(RankedCandidates),
+    /// With the hash of the identifiers whose keys lack their last 3 characters, if there are any.
+    V5(RankedCandidates, Option<Digest>),
 }
 
 impl Default for KeyForm {
     fn default() -> Self {
-        Self::V5(RankedCandidates::default())
+        Self::V5(RankedCandidates::default(), None)
     }
 }
 
@@ -165,7 +166,7 @@ impl PaymentKeys {
     /// among them.
     pub fn candidates(&self) -> &[ScreeningKey] {
         match &self.form {
-            KeyForm::V5(candidates) => &candidates.keys,
+            KeyForm::V5(candidates, _) => &candidates.keys,
             _ => &self.candidates,
         }
     }
@@ -173,7 +174,7 @@ impl PaymentKeys {
     /// The first [`Self::candidates`], which every transaction of the payment carries.
     pub fn likely_candidates(&self) -> &[ScreeningKey] {
         match &self.form {
-            KeyForm::V5(it) => it.keys.get(..it.likely_count).unwrap_or(&it.keys),
+            KeyForm::V5(it, _) => it.keys.get(..it.likely_count).unwrap_or(&it.keys),
             _ => &[],
         }
     }
@@ -182,7 +183,7 @@ impl PaymentKeys {
     /// is reserved for another candidate in case that is listed. It does not depend on the list.
     pub fn count_candidate_slots(&self) -> usize {
         match self.form {
-            KeyForm::V5(_) => self.candidates().len().min(self.likely_candidates().len() + 1),
+            KeyForm::V5(..) => self.candidates().len().min(self.likely_candidates().len() + 1),
             _ => 0,
         }
     }
@@ -191,9 +192,9 @@ impl PaymentKeys {
         self.form == KeyForm::WithoutCandidates
     }
 
-    /// Whether the keys are those of [`KeyEncoding::V5`].
-    pub fn has_latest_encoding(&self) -> bool {
-        matches!(self.form, KeyForm::V5(_))
+    /// Whether a transaction with these keys can differ from each with those of [`KeyEncoding::V4`].
+    pub(crate) fn differs_from_v4(&self) -> bool {
+        self.has_cut_identifier() || self.candidates() != self.candidates
     }
 
     /// Fails if the largest size class lacks room for a key. Release 0.2.0 dropped some keys instead, so
@@ -219,7 +220,8 @@ impl PaymentKeys {
     /// Returns the keys as the earlier `encoding` has them.
     pub fn to_earlier_encoding(&self, encoding: KeyEncoding) -> Self {
         if encoding >= KeyEncoding::V4 {
-            let form = if self.has_latest_encoding() { KeyForm::V4 } else { self.form.clone() };
+            let form =
+                if self.is_earlier_encoding() { KeyForm::WithoutCandidates } else { KeyForm::V4 };
             let (keys, candidates) = (self.keys.clone(), self.candidates.clone());
             return Self { keys, candidates, former_keys: self.former_keys.clone(), form, ..*self };
         }
@@ -240,7 +242,17 @@ impl PaymentKeys {
 
     /// Identifies the parties of the record that the keys were derived from, if there is one.
     pub fn party_digest(&self) -> Option<Digest> {
-        self.party_digest
+        match (self.party_digest, &self.form) {
+            (Some(parties), KeyForm::V5(_, Some(identifiers))) => {
+                Some(Digest::compute("payment/whole-parties", [parties.0, identifiers.0].concat()))
+            }
+            (parties, _) => parties,
+        }
+    }
+
+    /// Whether [`Self::party_digest`] differs from that of [`KeyEncoding::V4`].
+    pub fn has_cut_identifier(&self) -> bool {
+        matches!(self.form, KeyForm::V5(_, Some(_)))
     }
 
     /// Makes [`Self::party_digest`], and so the content tag and the commitment, cover the link of a return.
@@ -340,7 +352,7 @@ impl PaymentRecord {
             has_overflow,
             has_base_overflow,
             variant_count: former.variant_count,
-            form: KeyForm::V5(latest_candidates),
+            form: KeyForm::V5(latest_candidates, hash_cut_identifiers(&values)),
             party_digest: Some(hash_parties(&values, word_keys)),
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
@@ -398,19 +410,15 @@ impl PaymentRecord {
         self.iter_parties().chain(lines)
     }
 
-    /// Refuses a new payment whose party is a spreadsheet's error, a rounded number or only a
+    /// Refuses a new payment whose party or address line has a [fault](find_value_fault), or is only a
     /// placeholder, which would pass unscreened. [`PaymentRecord::to_payment`] does not, so any accepted
     /// payment has an advice.
     ///
     /// It also refuses a `payment_id` that would be another id in a file, and so a second payment.
     pub fn check_placeholders(&self) -> Result<(), PaymentError> {
         check_id_padding(&self.payment_id)?;
-        if let Some((field, ..)) = self.iter_parties().find(|(.., text)| is_spreadsheet_error(text))
-        {
-            return Err(PaymentError::new(field, PaymentFault::SpreadsheetError));
-        }
-        if let Some((field, ..)) = self.iter_parties().find(|(.., text)| is_rounded_number(text)) {
-            return Err(PaymentError::new(field, PaymentFault::RoundedNumber));
+        for (field, _, text) in self.iter_screened_values() {
+            find_value_fault(text).map_or(Ok(()), |fault| Err(PaymentError::new(field, fault)))?;
         }
         for (field, identifier, name) in [
             ("debtor", &self.debtor, &self.debtor_name),
@@ -442,6 +450,23 @@ fn hash_parties(values: &[Value], address_word_keys: Vec<ScreeningKey>) -> Diges
         bytes.extend_from_slice(&key.fingerprint.to_le_bytes());
     }
     Digest::compute("payment/parties", bytes)
+}
+
+/// Hashes each account such as `WALLET00742`, whose key has only 8 characters since it has the syntax of a BIC. The
+/// field of an agent declares a BIC, and a branch code of letters shows one.
+fn hash_cut_identifiers(values: &[Value]) -> Option<Digest> {
+    let is_account = |field| ["debtor", "creditor", "other_identifiers"].contains(&field);
+    let accounts = values.iter().filter(|&&(field, text, _)| {
+        is_account(field) && text.trim_end().ends_with(|it: char| it.is_ascii_digit())
+    });
+    let mut codes = Vec::from_iter(accounts.filter_map(|&(field, text, _)| {
+        let code = NormalizedText::new(text);
+        (code.as_identifier() != code.as_bytes())
+            .then(|| [field.as_bytes(), b":", code.as_bytes()].concat())
+    }));
+    codes.sort_unstable();
+    codes.dedup();
+    (!codes.is_empty()).then(|| Digest::compute("payment/cut-identifiers", codes.concat()))
 }
 
 /// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
@@ -517,6 +542,16 @@ pub fn is_screened(text: &str) -> bool {
     }
     let letters = String::from_iter(text.chars().filter(|character| character.is_alphanumeric()));
     matches!(&*letters, "NAN" | "Nan") || (letters.eq_ignore_ascii_case("nil") && text != "<nil>")
+}
+
+/// Returns the fault of a payment's or a list's value that a program has destroyed, so that it can match nothing.
+pub fn find_value_fault(text: &str) -> Option<PaymentFault> {
+    match text {
+        _ if is_spreadsheet_error(text) => Some(PaymentFault::SpreadsheetError),
+        _ if is_rounded_number(text) => Some(PaymentFault::RoundedNumber),
+        _ if text.contains("??") => Some(PaymentFault::LostCharacters),
+        _ => None,
+    }
 }
 
 /// Whether `text` is what a spreadsheet shows for a formula that has failed, such as `#REF!`.

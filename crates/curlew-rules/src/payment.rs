@@ -114,12 +114,15 @@ impl Payment {
     }
 
     /// Returns each form that a transaction of this payment can have if its position has `encoding`: with
-    /// the keys of [`Self::to_encoding`], and with those of each earlier release down to that encoding.
+    /// the keys of [`Self::to_encoding`], with those of each earlier release down to that encoding, and with its own.
     pub fn iter_derivations(&self, encoding: KeyEncoding) -> impl Iterator<Item = Cow<'_, Self>> {
         let encodings =
             [KeyEncoding::V3, KeyEncoding::V2].into_iter().filter(move |&it| it >= encoding);
         let earlier_forms = encodings.map(|encoding| Cow::Owned(self.replace_encoding(encoding)));
-        std::iter::once(self.to_encoding(encoding)).chain(earlier_forms)
+        // A gateway may verify an advice before it has learned of member version 5.
+        let has_later_form = encoding == KeyEncoding::V4 && self.screening_keys.differs_from_v4();
+        let later_form = has_later_form.then_some(Cow::Borrowed(self));
+        std::iter::once(self.to_encoding(encoding)).chain(earlier_forms).chain(later_form)
     }
 
     fn replace_encoding(&self, encoding: KeyEncoding) -> Self {

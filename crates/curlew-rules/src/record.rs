@@ -66,7 +66,7 @@ pub struct PaymentRecord {
     /// count toward the size class.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_words: Vec<String>,
-    /// Whole address lines that are no party's name. They are screened like any value, and only their
+    /// Whole address lines that are no party's name, and contact details. They are screened like any value, and only their
     /// numbers count toward the size class. They are no part of the content, and an advice needs them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_address_lines: Vec<String>,
@@ -138,6 +138,11 @@ pub enum PaymentFault {
     /// A number lost digits, so it cannot match a listed one.
     #[error("is in scientific notation, which drops digits, expected the whole identifier")]
     RoundedNumber,
+    /// A file was saved in a code page that lacks the party's letters.
+    #[error(
+        "has `??`, as if its file was saved without its letters, expected the party; save the file as UTF-8"
+    )]
+    LostCharacters,
     /// The parties do not fit in the largest size class.
     #[error(
         "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names, or fewer if they have both digits and punctuation"

@@ -37,7 +37,7 @@ pub(crate) use stated::{
 };
 pub use stated::{derive_whole_keys, list_declared_bics};
 
-use crate::normalization::NormalizedText;
+use crate::normalization::{NormalizedText, splits_bic_field};
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
 
 /// The keys that release 0.2.0 gave one value of a payment: the exact keys, which release 0.1.0 had
@@ -136,6 +136,20 @@ pub fn derive_embedded_bic_key(identifier: &str) -> Option<ScreeningKey> {
     };
     (code.is_bic() && institution.iter().all(u8::is_ascii_alphabetic) && is_listed())
         .then(|| ScreeningKey::for_embedded_bic(institution))
+}
+
+/// Returns the keys by which the branches and accounts of a bank would match the listed `text`, if that has
+/// the letters of a BIC and a space within one of its fields, as the name `ALI HASAN` has.
+pub fn derive_misread_bank_keys(text: &str) -> Vec<ScreeningKey> {
+    let code = NormalizedText::new(text);
+    if !code.is_bic_or_name() || !splits_bic_field(text) {
+        return Vec::new();
+    }
+    let institution = code.as_identifier();
+    vec![
+        ScreeningKey::for_any_branch(institution),
+        ScreeningKey::for_bank(&institution[..4], &institution[4..6]),
+    ]
 }
 
 /// Returns the parts of the address `line` that are screened for an identifier: the whole line if it has an

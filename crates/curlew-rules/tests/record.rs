@@ -250,7 +250,9 @@ fn stored_payment_has_the_keys_of_its_release() {
     let mut new_keys = stored_keys.clone();
     new_keys[2] = ScreeningKey::from_identifier(iban);
     new_keys[3] = curlew_rules::derive_embedded_bic_key("XEVLFRPP").unwrap();
-    let [actual] = &list_keys(KeyEncoding::V4)[..] else { panic!("a new payment has one form") };
+    let [actual] = &list_keys(KeyEncoding::V5)[..] else { panic!("a new payment has one form") };
+    assert_eq!(actual[..4], new_keys[..4]);
+    let actual = &list_keys(KeyEncoding::V4)[0];
     assert_eq!(actual[..4], new_keys[..4]);
     assert_eq!(list_keys(KeyEncoding::V3), [actual.clone(), stored_keys]);
     for form in payment.iter_derivations(KeyEncoding::V2) {

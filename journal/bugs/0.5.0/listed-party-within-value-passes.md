@@ -13,9 +13,12 @@ and one character was always an initial.
 - The reader passes every `AdrLine` whole, in `other_address_lines`, to the function that screens all values.
 - The list keeps a BIC's literal reading, and one Han character is a name. An unlabelled BIC of 11 capitals that is spelled like a word matches as a whole word.
 
-**Compatibility.** The content of a payment is unchanged, so both releases repeat each other's payments. The gateway selects the keys when it commits to a payment, by the member version. `protocol require` starts
+A later model tester of inputs found more of this kind. Any line break now separates two parts, and so does the `1/` of an MT line. Email and web addresses, telephone numbers and the ids of branches are screened too.
+
+**Compatibility.** These keys are no part of the content, so both releases repeat each other's payments. The gateway selects the keys when it commits to a payment, by the member version. `protocol require` starts
 a new policy version, which voids every earlier commitment, so the encoding follows exactly from the position. Replicas get both forms if their link has version 5. Commands omit the new field before member version 5, and so do advices.
 A script rolled a cluster from 0.4.0 to member version 5, with mixed replicas and a rollback, and repeated each message and its advices with both executables at each step (`screening-interop.py.txt`).
+It showed that advices were created with the roster of the genesis, under which no position has the new keys.
 
 | option | result |
 | --- | --- |
@@ -42,3 +45,4 @@ The limit of 7 letters was chosen from the second row, so that row is no indepen
 
 **Tests.** `parts.rs` and `properties.rs` in `curlew-formats/tests/screening`, and `payment_has_the_screening_keys_of_the_member_version_at_its_position` in the simulator's `upgrades.rs`.
 The property found what no script had: Han names of two characters as a part (44 of 20,000 cases), an IBAN by chance that hid an LEI or a number (17 of 500,000), and `BIC IMOUIRPE`, which as a whole is another BIC (6 of 2 million).
+10 million cases then had 5 passes: a labelled number with the check digits of an LEI, and Greek names whose letters all look like Latin ones.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, KeyBasis, ListedKey, MAX_SANCTIONS_KEY_COUNT, NameAmbiguity, ScreeningKey,
-    derive_embedded_bic_key, derive_whole_keys, expand_listed_identifier, expand_listed_name,
-    find_name_ambiguity, find_shortened_business_name, has_business_term, is_screened,
+    derive_embedded_bic_key, derive_misread_bank_keys, derive_whole_keys, expand_listed_identifier,
+    expand_listed_name, find_name_ambiguity, find_shortened_business_name, has_business_term,
+    is_screened,
 };
 
 use super::annotations::{LineValues, is_numbered_name, is_word, split_line, split_type_label};
@@ -150,7 +151,12 @@ impl ListBuilder {
             let is_written_as_name = is_name_with_bic_syntax(value, text);
             let mut is_standard = false;
             if index < values.len() || !is_family_name(value, text) {
-                self.add_keys(entry_index, &expand_listed_identifier(value));
+                let mut keys = expand_listed_identifier(value);
+                if is_written_as_name {
+                    let bank_keys = derive_misread_bank_keys(value);
+                    keys.retain(|key| !bank_keys.contains(key));
+                }
+                self.add_keys(entry_index, &keys);
                 if !is_written_as_name {
                     self.add_keys(entry_index, derive_embedded_bic_key(value).as_slice());
                     let identifier =

@@ -203,8 +203,8 @@ impl Entry {
                 self.guessed_values.extend_from_slice(&self.identifiers[start..]);
             }
             self.add_numbers(value);
-        } else if scheme == Some(Scheme::Bic) {
-            // `BIC IMOUIRPE` as a whole has the syntax of another BIC.
+        } else {
+            // `BIC IMOUIRPE` as a whole has the syntax of another BIC, and a labeled number may have that of an LEI.
             self.add_remarks(value);
         }
     }

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, has_business_term,
-    is_distinctive_name, is_incomplete_name, is_rounded_number, is_screened, is_spreadsheet_error,
+    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, PaymentFault, ScreeningKey, expand_exemption,
+    find_value_fault, has_business_term, is_distinctive_name, is_incomplete_name,
+    is_rounded_number, is_screened, is_spreadsheet_error,
 };
 use regex::Regex;
 
 use super::annotations::{remove_comment, split_line};
 use super::builder::ListBuilder;
 use super::labels::{COLONS, NormalizedLine, normalize_label};
-use super::typed::{SPREADSHEET_ERROR, TYPED_FORM};
+use super::typed::TYPED_FORM;
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{classify_identifier, compact_identifier};
@@ -40,7 +41,9 @@ static ERROR_TEXT: LazyLock<Regex> = LazyLock::new(|| {
 
 pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
     let mut builder = ListBuilder::default();
-    read_lines(source, |line, text| builder.add_line(line, text))?;
+    read_lines(source, |line, text, whole_line| {
+        [text].into_iter().chain(whole_line).try_for_each(|text| builder.add_line(line, text))
+    })?;
     builder.finish(ListFormat::Plain)
 }
 
@@ -48,7 +51,13 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
 /// way only, since each further key may clear a listed party.
 pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, InputError> {
     let mut keys = BTreeSet::new();
-    read_lines(source, |_, text| {
+    read_lines(source, |_, text, _| {
+        if text.starts_with('#') {
+            return Err(InputError::new(
+                "may be an exemption or a comment; write `No. ` before an identifier that starts with \
+                 `#`, or a space after the `#` of a comment",
+            ));
+        }
         // A word with a digit, such as `customer:000017`, may be one identifier.
         let is_code = !text.contains(char::is_whitespace) && text.contains(char::is_numeric);
         let values = match normalize_label(text) {
@@ -65,11 +74,11 @@ pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, Input
     Ok(keys.into_iter().collect())
 }
 
-/// Calls `handle_entry` with the number and the text of each line that is an entry. Only a file of
-/// comments is an empty list, since that cannot be a failed export.
+/// Calls `handle_entry` with the number and the text of each line that is an entry, and with the whole line if
+/// its comment may be part of a name. Only a file of comments is an empty list, since that cannot be a failed export.
 fn read_lines(
     source: Source,
-    mut handle_entry: impl FnMut(u64, &str) -> Result<(), InputError>,
+    mut handle_entry: impl FnMut(u64, &str, Option<&str>) -> Result<(), InputError>,
 ) -> Result<(), InputError> {
     let mut rows = RowReader::new(source.into_stream(), b'\t');
     let (mut has_comment, mut entry_count, mut error_line) = (false, 0, None);
@@ -78,7 +87,7 @@ fn read_lines(
         let first_cell = row.get(0).trim_end_matches([',', ';']);
         let may_be_comment = first_cell.starts_with('#') && first_cell.contains(char::is_lowercase);
         if is_spreadsheet_error(first_cell) && !may_be_comment {
-            return Err(InputError::new(SPREADSHEET_ERROR).with_line(row.line));
+            return Err(InputError::new(PaymentFault::SpreadsheetError).with_line(row.line));
         }
         // `#123` is an identifier.
         if row.get(0).strip_prefix('#').is_some_and(|rest| !rest.starts_with(char::is_numeric)) {
@@ -102,9 +111,7 @@ fn read_lines(
                 line.strip_prefix(&text)
                     .is_some_and(|it| it.starts_with(" -- ") || it.starts_with('#'))
             });
-            for text in [&*text].into_iter().chain(whole_line) {
-                handle_entry(row.line, text).map_err(|error| error.with_line(row.line))?;
-            }
+            handle_entry(row.line, &text, whole_line).map_err(|error| error.with_line(row.line))?;
         }
     }
     match error_line {
@@ -128,6 +135,9 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
     let text = line.trim_matches([',', ';', '|', ' ']);
     if is_rounded_number(text) {
         return Err(InputError::new(ROUNDED_NUMBER));
+    }
+    if let Some(fault @ PaymentFault::LostCharacters) = find_value_fault(text) {
+        return Err(InputError::new(fault));
     }
     let has_label_cell = cells[0].trim_end().ends_with(|character| COLONS.contains(character));
     if row.is_multiline

@@ -1,6 +1,8 @@
 //! CSV lists that state the type of each party, so that a name has one reading.
 
-use curlew_rules::{EntryKind, is_rounded_number, is_screened, is_spreadsheet_error};
+use curlew_rules::{
+    EntryKind, PaymentFault, find_value_fault, is_rounded_number, is_screened, is_spreadsheet_error,
+};
 
 use super::builder::ListBuilder;
 use super::entry::{Entry, NAME_SEPARATOR};
@@ -14,9 +16,6 @@ const COLUMNS: [&str; 6] = ["type", "name", "family_name", "given_names", "ident
 /// Completes an error about a line of a plain list.
 pub(super) const TYPED_FORM: &str = "a CSV file with the columns type, name, family_name, given_names \
     and identifier, whose type is person, organization, vessel or identifier";
-
-pub(super) const SPREADSHEET_ERROR: &str =
-    "is a spreadsheet's error value, expected an identifier or a name";
 
 pub(super) fn find_header(source: &Source) -> Option<Header> {
     ["name", "family_name", "identifier"]
@@ -69,7 +68,10 @@ fn convert_row(line: u64, cells: [&str; 6]) -> Result<Entry, InputError> {
             || (column == "given_names" && kind == EntryKind::Person);
         let is_person_column = ["family_name", "given_names"].contains(&column);
         let cause = match is_screened(cell) || (is_person_column && has_both_parts) {
-            _ if is_spreadsheet_error(cell) => SPREADSHEET_ERROR.into(),
+            _ if is_spreadsheet_error(cell) => PaymentFault::SpreadsheetError.to_string(),
+            _ if find_value_fault(cell) == Some(PaymentFault::LostCharacters) => {
+                PaymentFault::LostCharacters.to_string()
+            }
             false if column == required_column => {
                 format!("is empty, and type {type_name} needs it")
             }

@@ -1,8 +1,8 @@
 //! Every part of a list's entry is listed or reported.
 
-use curlew_formats::SanctionsList;
+use curlew_formats::{SanctionsList, read_exemptions};
 
-use super::{assert_error, assert_matches, read_list};
+use super::{CSV_HEADER, assert_error, assert_matches, read_list, read_payment, write_file};
 
 /// Reads a UK list of one bank that has `cell` in `column`.
 fn read_uk_cell(column: &str, cell: &str) -> SanctionsList {
@@ -154,4 +154,50 @@ fn printed_iban_is_not_ambiguous() {
         assert_matches(&list, "NL91ABNA0417164300", "NL91 ABNA");
         assert_eq!(list.coverage().warnings, [""; 0], "{line}");
     }
+}
+
+#[test]
+fn value_that_lost_its_letters_is_refused() {
+    assert_error(read_list("Plover Ltd\n??? ??????"), "line 2: has `??`");
+    assert_error(read_typed_rows("person,,??????,Ivo,"), "family_name: has `??`");
+    for (column, cell, expected) in [
+        ("creditor_name", "OOO ??????", "creditor_name: has `??`"),
+        ("ship_to", "#REF!", "is a spreadsheet's error value"),
+        ("address_lines", "1.0277E+12", "is in scientific notation"),
+    ] {
+        let text =
+            format!("{CSV_HEADER},creditor,{column}\np,m01,m02,1,EUR,2027-01-08,D0,C0,{cell}");
+        assert_error(read_payment(&text), expected);
+    }
+}
+
+#[test]
+fn comment_of_an_exemption_clears_nobody() {
+    let mut list = read_list("40702810\nPlover Snipe").unwrap();
+    let text = "Plover Snipe -- not the holder of account 40702810";
+    list.remove_keys(&read_exemptions(write_file(text)).unwrap());
+    assert_matches(&list, "40702810", "Plover Snipe");
+    assert_error(read_exemptions(write_file("#40702810")), "may be an exemption or a comment");
+}
+
+#[test]
+fn name_in_capitals_with_the_letters_of_a_bic_is_no_bank() {
+    let list = read_list("ALI HASAN\nXEVL FR PP").unwrap();
+    assert_matches(&list, "Ali Hasan|XEVLFRPPKST", "Ali Hasanova|ALI HASANOVA");
+}
+
+/// The payment's only key is that of the first 8 characters, and a list of an earlier release has no other.
+#[test]
+#[should_panic(expected = "TRADERS0001")]
+fn known_issue_serial_number_with_the_syntax_of_a_bic_matches_no_other() {
+    assert_matches(&read_list("TRADERS0002").unwrap(), "TRADERS0002", "TRADERS0001");
+}
+
+/// Accounts have only the key of their bank code and country, which both BICs have.
+#[test]
+#[should_panic(expected = "GB74XBLK60161331926819")]
+fn known_issue_exemption_of_another_location_clears_no_account_of_a_listed_bank() {
+    let mut list = read_list("XBLKGB2L").unwrap();
+    list.remove_keys(&read_exemptions(write_file("XBLKGB3M")).unwrap());
+    assert_matches(&list, "GB74XBLK60161331926819", "");
 }

@@ -42,7 +42,8 @@ fn name_matches_beyond_any_separator() {
         &read_list(TYPED_LIST).unwrap(),
         "John Doe c/o Gazexamplbank|John Doe (c/o Ivan Examplov)|John Doe,c/o Ivan Examplov|\
          John Doe c/o Examplov, Ivan|John Doe care of Whimbrel|Paris; Whimbrel|Paris, Gazexamplbank|\
-         Paris, Ivan Examplov, Rome|John Doe (Gazexamplbank)|Beta Ltd - Examplov, Ivan",
+         Paris, Ivan Examplov, Rome|John Doe (Gazexamplbank)|Beta Ltd - Examplov, Ivan|1/Whimbrel|\
+         Paris\rWhimbrel|Paris\u{2028}Whimbrel",
         "Beta Ltd, Whimbrel|Beta (Gazexamplbank) Trading|Aka Whimbrel|Examplov, Boris",
     );
 }
@@ -69,6 +70,47 @@ fn address_line_has_one_verdict_in_every_format() {
         let is_listed = keys.iter().chain(keys.candidates()).any(|key| list.keys().contains(key));
         assert_eq!(is_listed, index + 1 < cases.len(), "{lines:?}");
     }
+}
+
+#[test]
+fn transaction_has_the_keys_of_release_0_4_only_before_member_version_5() {
+    let [payment, ..] = build_payments("Beta 7707083893/EUR");
+    let former_payment = payment.to_encoding(KeyEncoding::V4);
+    let list_forms =
+        |encoding| Vec::from_iter(payment.iter_derivations(encoding).map(|it| it.into_owned()));
+    assert!(*former_payment != payment);
+    assert!(list_forms(KeyEncoding::V5) == [payment.clone()]);
+    assert!(list_forms(KeyEncoding::V4) == [former_payment.into_owned(), payment.clone()]);
+}
+
+#[test]
+fn contact_of_a_party_is_screened() {
+    let contact = "Plover Ltd</Nm><CtctDtls><EmailAdr>pay@example.org</EmailAdr></CtctDtls>";
+    let text = include_str!("../fixtures/pacs008.xml").replace("Plover Ltd</Nm>", contact);
+    let keys = read_payment(&text).unwrap().validate().unwrap().screening_keys;
+    let list = read_list(TYPED_LIST).unwrap();
+    assert!(keys.likely_candidates().iter().any(|key| list.keys().contains(key)));
+}
+
+#[test]
+fn accounts_with_the_syntax_of_one_bic_are_other_content_from_member_version_5_on() {
+    let [first, second] = ["WALLET00001", "WALLET00742"].map(|it| build_payments(it)[1].clone());
+    assert_ne!(first.to_identity_bytes(), second.to_identity_bytes());
+    let [first, second] = [&first, &second].map(|it| it.to_encoding(KeyEncoding::V4));
+    assert_eq!(first.to_identity_bytes(), second.to_identity_bytes());
+}
+
+/// Only a key of the family name that no organization has could tell them apart, and earlier lists lack it.
+#[test]
+#[should_panic(expected = "the person matches the company")]
+fn known_issue_declared_person_with_an_unknown_given_name_passes_a_company() {
+    let person = "Castillo, Xqzvel</Nm><Id><PrvtId><DtAndPlcOfBirth><BirthDt>1980-01-01</BirthDt>\
+                  </DtAndPlcOfBirth></PrvtId></Id>";
+    let text = include_str!("../fixtures/pacs008.xml").replace("Plover Ltd</Nm>", person);
+    let keys = read_payment(&text).unwrap().validate().unwrap().screening_keys;
+    let list = read_list("Castillo S.A.").unwrap();
+    let is_listed = keys.candidates().iter().any(|key| list.keys().contains(key));
+    assert!(!is_listed, "the person matches the company");
 }
 
 /// Release 0.4.0 reads a message without these lines, and has the same payment with the same keys.

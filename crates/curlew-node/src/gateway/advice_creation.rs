@@ -236,7 +236,7 @@ async fn create_compact_proofs(
     payments: Vec<AuditedPayment>,
 ) -> Result<Vec<(AuditedPayment, Option<AdviceProof>)>, BackendError> {
     let policy = backend.policies.load_policy(payments[0].batch.policy_version).await?;
-    let (network, keys) = (backend.identity.network.clone(), backend.keys.clone());
+    let (network, keys) = (backend.driver.get_network(), backend.keys.clone());
     let create_proof = move |AuditedPayment { tagged, row, batch, .. }: &AuditedPayment| {
         let ((leaves, tree), index) =
             (tree.as_ref()?, (row.position - batch.first_position) as usize);
@@ -269,8 +269,10 @@ async fn create_certified_proof(
     }
     let policy = backend.policies.load_policy(certificate.claims().policy_version).await?;
     let (_, terms, commitment) = certificate.get_commitment();
+    // The screening keys follow the member version at the position, which the genesis does not have.
+    let network = backend.driver.get_network();
     let opening = (tagged.create_opening(
-        &backend.identity.network,
+        &network,
         &backend.keys,
         &policy,
         row,
@@ -279,11 +281,9 @@ async fn create_certified_proof(
     ))
     .ok_or(BackendError::Conflict)?;
     let transaction = AdvisedTransaction::from_certificate(&certificate);
-    transaction
-        .open_payment(&backend.identity.network, &policy, &tagged.payment, &opening)
-        .map_err(|error| {
-            BackendError::Mismatch(format!("{error} under any key that the gateway has"))
-        })?;
+    transaction.open_payment(&network, &policy, &tagged.payment, &opening).map_err(|error| {
+        BackendError::Mismatch(format!("{error} under any key that the gateway has"))
+    })?;
     let certificate = Some(serde_json::json!(certificate));
     Ok(AdviceProof { position, opening: opening.to_bytes(), certificate, inclusion: Vec::new() })
 }

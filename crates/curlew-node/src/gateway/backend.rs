@@ -151,7 +151,8 @@ impl Backend {
         &self,
         NewPayment { payment_id, payment, .. }: NewPayment,
     ) -> TaggedPayment {
-        TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
+        let (network, encoding) = (&self.identity.network, self.get_key_encoding());
+        TaggedPayment::with_encoding(network, &self.keys, &payment_id, payment, encoding)
     }
 
     /// An item fails with `Unavailable` if its subject is unresolved.

@@ -131,6 +131,11 @@ pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
     reduced.derive_key()
 }
 
+/// Returns the key that `name` would have with the legal form `Co`, which matches no person or vessel.
+pub(super) fn derive_company_key(name: &str) -> Option<ScreeningKey> {
+    ReducedName { words: Words::new(name), family: Some(Family::Company) }.derive_key()
+}
+
 /// Returns [`ScreeningKey::for_single_name`] if `name` without its legal forms could be one family name.
 pub(super) fn derive_single_name_key(name: &str) -> Option<ScreeningKey> {
     let words = ReducedName::new(name).words;

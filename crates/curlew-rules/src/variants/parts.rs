@@ -2,7 +2,9 @@
 
 use super::PartyKeys;
 use super::given_names::{is_homonym, parse_given_names};
-use super::names::{derive_reduced_key, is_distinctive_name, is_legal_form, is_syllabic};
+use super::names::{
+    derive_company_key, derive_reduced_key, is_distinctive_name, is_legal_form, is_syllabic,
+};
 use super::party_keys::{Candidate, Rank, ValueKeys, unify_characters};
 use super::remarks::{NAME_MARKS, Separator, is_given_names, is_pair_of_partners, iter_separators};
 use super::words::Words;
@@ -11,6 +13,10 @@ use crate::{PartyKind, ScreeningKey, is_screened};
 
 /// Further spellings of [`NAME_MARKS`].
 const OTHER_MARKS: [&str; 7] = ["a.k.a", "f.k.a", "c / o", "c/ o", "c /o", "care of", "℅"];
+
+/// The mandatory breaks of Unicode Standard Annex 14, and the tab.
+const LINE_BREAKS: [char; 8] =
+    ['\n', '\r', '\t', '\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
 
 /// The most segments of one name, as in `Doe, Jane (Janie), Jr.`.
 const MAX_SEGMENT_COUNT: usize = 4;
@@ -27,12 +33,12 @@ pub(super) fn add_part_candidates(text: &str, candidates: &mut Vec<Candidate>) {
         return;
     }
     // Unification turns a line break into a space.
-    let lines = text.contains(['\n', '\r', '\t']).then(|| text.replace(['\n', '\r', '\t'], ";"));
+    let lines = text.contains(LINE_BREAKS).then(|| text.replace(LINE_BREAKS, ";"));
     let text = &*unify_characters(lines.as_deref().unwrap_or(text));
     let parts = split_parts(text);
     for &(part, follows_mark) in &parts {
-        let part = if parts.len() > 1 { trim_part(part) } else { part };
-        if parts.len() > 1 && is_screened(part) && (may_be_name(part) || is_code(part)) {
+        let part = remove_line_number(if parts.len() > 1 { trim_part(part) } else { part });
+        if part.len() < text.len() && is_screened(part) {
             let name_key = derive_reduced_key(part).filter(|_| follows_mark);
             candidates.extend(name_key.map(|key| (Rank::Probable, key)));
             let keys = ValueKeys::derive_whole(part, &PartyKeys::derive(part, PartyKind::Name));
@@ -91,8 +97,12 @@ fn trim_part(part: &str) -> &str {
     if part.contains(['(', '[']) { part } else { part.trim_end_matches([')', ']']) }
 }
 
-fn may_be_name(text: &str) -> bool {
-    is_distinctive_name(text) || text.contains(is_syllabic)
+/// An MT message numbers the lines of a party, as in `1/Example Ltd`.
+fn remove_line_number(line: &str) -> &str {
+    match line.as_bytes() {
+        [b'1'..=b'8', b'/', ..] if !line[2..].starts_with(char::is_numeric) => &line[2..],
+        _ => line,
+    }
 }
 
 fn is_code(text: &str) -> bool {
@@ -144,7 +154,7 @@ fn add_name(name: &str, candidates: &mut Vec<Candidate>) {
     if is_code(name) && name.contains(char::is_alphabetic) {
         ScreeningKey::derive_all(name, PartyKind::Name).into_iter().for_each(add_key);
     } else if words.word_count() > 1 || name.contains(is_syllabic) {
-        if may_be_name(name) {
+        if is_distinctive_name(name) || name.contains(is_syllabic) {
             derive_reduced_key(name)
                 .into_iter()
                 .chain([ScreeningKey::from_name(name)])
@@ -152,7 +162,7 @@ fn add_name(name: &str, candidates: &mut Vec<Candidate>) {
         }
     } else if words.count_characters() >= MIN_WORD_LENGTH
         && is_distinctive_name(name)
-        && let Some(key) = derive_reduced_key(&format!("{name} Co"))
+        && let Some(key) = derive_company_key(name)
     {
         add_key(key);
     }

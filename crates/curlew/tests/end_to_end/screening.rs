@@ -28,11 +28,11 @@ const PARTIES: [&str; 13] = [
 ];
 const LISTED_COUNT: usize = 10;
 
-/// Submits a payment to each party, with up to 22 further names, so that every size class occurs.
+/// Submits a payment to each party, with up to 21 further names, so that every size class occurs.
 fn submit_payments(cluster: &TestCluster, id_prefix: &str) -> Vec<Value> {
     let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date,creditor_name,other_names";
     let rows = PARTIES.iter().enumerate().map(|(index, party)| {
-        let name_count = [0, 1, 2, 4, 10, 22][index % 6];
+        let name_count = [0, 1, 2, 4, 10, 21][index % 6];
         let names = String::from_iter((0..name_count).map(|number| format!("Agent {number} Ltd;")));
         format!("{id_prefix}{index},m01,m02,D1,,1.00,EUR,2027-01-08,{party},{names}\n")
     });

@@ -22,6 +22,8 @@ const MAX_HEADER_PARTY_COUNT: usize = 2 * GUARANTEED_PARTY_COUNT;
 /// The codes of the documents that only a natural person has. An organization may have a customer number in `PrvtId`.
 const PERSONAL_DOCUMENT_CODES: [&str; 5] = ["ARNU", "CCPT", "DRLC", "NIDN", "SOSE"];
 
+const CONTACT_ELEMENTS: [&str; 5] = ["EmailAdr", "PhneNb", "MobNb", "FaxNb", "URLAdr"];
+
 /// What precedes the name of a recipient in an address line.
 static CARE_OF: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)\bc/o|\b(?:c ?/ ?o|care of)\b|℅").expect("valid pattern"));
@@ -82,7 +84,7 @@ pub(super) fn add_identifier_lines(
     })
 }
 
-/// Returns the address lines that `record` does not have as a whole, sorted and distinct. A name after `c/o` may
+/// Returns the contacts, and the address lines that `record` does not have as a whole, sorted and distinct. A name after `c/o` may
 /// continue on the next line.
 pub(super) fn list_other_address_lines(
     roots: [&Element; 2],
@@ -91,7 +93,8 @@ pub(super) fn list_other_address_lines(
     let lines = collect_address_lines(roots, |party| {
         let lines = copy_address_lines(party);
         let pairs = lines.windows(2).filter(|pair| CARE_OF.is_match(&pair[0]));
-        [Vec::from_iter(pairs.map(|pair| pair.join(" "))), lines].concat()
+        let joined_lines = Vec::from_iter(pairs.map(|pair| pair.join(" ")));
+        [joined_lines, lines, collect_contacts(party)].concat()
     });
     let known_lines = HashSet::<_>::from_iter(&record.address_lines);
     let mut other_lines = BTreeSet::new();
@@ -101,6 +104,15 @@ pub(super) fn list_other_address_lines(
         other_lines.extend(characters.chunks(MAX_PARTY_LENGTH).map(String::from_iter));
     }
     other_lines.into_iter().collect()
+}
+
+/// Returns the children of `parent` that a list may have as the identifier of a party.
+fn collect_contacts(parent: &Element) -> Vec<String> {
+    let is_contact = |child: &&Element| {
+        let is_branch_id = (&*parent.name, &*child.name) == ("BrnchId", "Id");
+        (is_branch_id || CONTACT_ELEMENTS.contains(&&*child.name)) && !child.text().is_empty()
+    };
+    parent.children.iter().filter(is_contact).map(|child| child.text().to_owned()).collect()
 }
 
 fn copy_address_lines(party: &Element) -> Vec<String> {
