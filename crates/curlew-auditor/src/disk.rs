@@ -9,6 +9,7 @@ use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::{
     DiskCounter, DiskFinding, DiskReport, Holdings, MaintenanceEvent, ShareDigest,
 };
+use curlew_messages::protocol::ProtocolConfig;
 use curlew_store::vault::HoldingsCheck;
 
 use crate::Auditor;
@@ -26,6 +27,47 @@ pub enum DiskCheck {
     Refused,
 }
 
+/// How the disk of a start relates to the one that the auditor last ran on. Each counter is the last one that
+/// the machine has recorded outside that disk. The record can be absent, or as old as the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOrigin {
+    /// The operator has stated that no later disk will return.
+    Accepted,
+    /// It is that disk, or has overwritten it, so the shares that it lacks exist nowhere else.
+    InPlace(DiskCounter),
+    /// That disk may still exist.
+    Separate(DiskCounter),
+}
+
+impl Default for DiskOrigin {
+    fn default() -> Self {
+        Self::Separate(DiskCounter::default())
+    }
+}
+
+impl DiskOrigin {
+    /// Returns the report of a start with `counter`, or `None` if the rules of `protocol` cannot refuse a disk
+    /// that they may have to.
+    fn create_finding(
+        self,
+        counter: DiskCounter,
+        protocol: &ProtocolConfig,
+    ) -> Option<DiskFinding> {
+        let predecessor = match self {
+            Self::Accepted if protocol.refuses_old_disks => {
+                return Some(DiskFinding::AcceptedStart(counter));
+            }
+            Self::Accepted => return Some(DiskFinding::Start(counter)),
+            Self::InPlace(predecessor) => predecessor,
+            Self::Separate(_) => DiskCounter::default(),
+        };
+        match protocol.refuses_disk_copies {
+            true => Some(DiskFinding::StartAfter { counter, predecessor }),
+            false => protocol.refuses_old_disks.then_some(DiskFinding::Start(counter)),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct DiskReporter {
     /// The store's durable counter, or the default until the ledger has checked it. The ledger takes
@@ -34,8 +76,7 @@ pub(crate) struct DiskReporter {
     /// The counter of the start, until the ledger has checked it and the store has passed it. An
     /// acknowledgement before that would not tell this disk from a copy without the shares.
     start_counter: Option<DiskCounter>,
-    /// Whether the operator has stated that no later disk will return.
-    is_accepted: bool,
+    origin: DiskOrigin,
     is_refused: bool,
     /// The finding that the ledger has yet to record.
     pending: Option<DiskFinding>,
@@ -72,18 +113,21 @@ impl DiskReporter {
 
     /// An acceptance is missing from a report that was made under an earlier protocol version, and is in the next.
     pub(crate) fn handle_refusal(&mut self, report: &DiskReport) {
-        self.is_refused |= report.nonce == self.nonce && !self.is_checked() && !self.is_accepted;
+        self.is_refused |=
+            report.nonce == self.nonce && !self.is_checked() && self.origin != DiskOrigin::Accepted;
     }
 }
 
 impl Auditor {
     /// Has the ledger check the `counter` that the store was opened with. The store does not advance
-    /// it until then. `nonce` is random. The ledger can refuse an old disk unless it `is_accepted`.
-    pub fn start_disk_check(&mut self, counter: DiskCounter, is_accepted: bool, nonce: u64) {
+    /// it until then. `nonce` is random.
+    pub fn start_disk_check(&mut self, counter: DiskCounter, origin: DiskOrigin, nonce: u64) {
         let pending = Some(DiskFinding::Start(counter));
         self.disk = DiskReporter {
             start_counter: Some(counter),
-            is_accepted,
+            origin,
+            // The ledger may have yet to order the acknowledgements that the other disk has covered.
+            is_refused: matches!(origin, DiskOrigin::Separate(latest) if counter < latest),
             pending,
             nonce,
             ..DiskReporter::default()
@@ -150,8 +194,14 @@ impl Auditor {
     }
 
     pub(crate) fn send_disk_report(&mut self, now_ms: u64) {
-        let DiskReporter { pending: Some(finding), nonce, retry_due_ms, is_accepted, .. } =
-            &mut self.disk
+        let DiskReporter {
+            pending: Some(finding),
+            nonce,
+            retry_due_ms,
+            origin,
+            is_refused: false,
+            ..
+        } = &mut self.disk
         else {
             return;
         };
@@ -160,15 +210,12 @@ impl Auditor {
         {
             return;
         }
-        *retry_due_ms = Some(now_ms + RETRY_INTERVAL_MS);
         let finding = match *finding {
-            DiskFinding::Start(counter)
-                if *is_accepted && self.network.protocol().refuses_old_disks =>
-            {
-                DiskFinding::AcceptedStart(counter)
-            }
-            _ => finding.clone(),
+            DiskFinding::Start(counter) => origin.create_finding(counter, self.network.protocol()),
+            _ => Some(finding.clone()),
         };
+        let Some(finding) = finding else { return };
+        *retry_due_ms = Some(now_ms + RETRY_INTERVAL_MS);
         let (auditor, height) = (self.id, self.height);
         let body = EntryBody::DiskReport(DiskReport { auditor, height, nonce: *nonce, finding });
         let entry = codec::encode(&body.sign(&self.network, &*self.keystore));

@@ -52,8 +52,8 @@ use curlew_timers::TimerTable;
 
 use self::arrivals::Arrivals;
 use self::batch::{TrackedBatch, is_group_complete};
-pub use self::disk::DiskCheck;
 use self::disk::DiskReporter;
+pub use self::disk::{DiskCheck, DiskOrigin};
 pub use self::job_queue::JobQueue;
 use self::maintenance::MaintenanceLink;
 pub use self::maintenance::{JobRunnerOutput, MaintenanceBlock, MaintenanceInput};

@@ -186,7 +186,9 @@ impl<S: Store> StoreWriter<S> {
     fn apply_recorded_finding(&mut self, finding: DiskFinding) -> io::Result<()> {
         self.has_pending_finding = false;
         match finding {
-            DiskFinding::Start(counter) | DiskFinding::AcceptedStart(counter) => {
+            DiskFinding::Start(counter)
+            | DiskFinding::AcceptedStart(counter)
+            | DiskFinding::StartAfter { counter, .. } => {
                 if counter != self.store.get_counter() {
                     error!(
                         "the disk is empty or an old copy; the ledger repairs all earlier shares"

@@ -166,6 +166,8 @@ define_protocol_config! {
     records_losses_at_once: bool = false, V3 => true;
     /// An old disk that its operator has not accepted is refused if its loss could strand a row.
     refuses_old_disks: bool = false, V4 => true;
+    /// It is also refused unless its auditor finds the disk with its latest shares overwritten.
+    refuses_disk_copies: bool = false, V5 => true;
     /// The ledger counts each auditor's shares, and tracks the positions that have no row.
     tracks_holdings: bool = false, V3 => true;
     /// A drained leaver retires only on its own report that it holds no needed row.

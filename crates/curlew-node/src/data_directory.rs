@@ -10,11 +10,10 @@ use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use curlew_auditor::DiskCheck;
+use curlew_auditor::{DiskCheck, DiskOrigin};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
 use curlew_messages::Network;
@@ -23,13 +22,14 @@ use tracing::warn;
 use crate::config::{FIRST_START_CONTENT, FIRST_START_FILE_NAME, NodeConfig, Role};
 use crate::directory_history::DirectoryHistory;
 use crate::ledger::HistoryMarker;
+use crate::node_user::run_as_node_user;
 
 /// The file that names the network, the node and the format of a data directory.
 pub(crate) const OWNER_FILE_NAME: &str = "owner";
 const NUMBER_FILE_NAME: &str = "disk-number";
 /// Left by `accept-disk` until the node runs on the disk. It holds the number of starts before it.
 const ACCEPTANCE_FILE_NAME: &str = "disk-accepted";
-/// Left by an auditor whose disk the ledger has refused, because `accept-disk` does not ask the ledger.
+/// Left by an auditor whose counter was refused, because `accept-disk` neither opens the store nor asks the ledger.
 const REFUSAL_FILE_NAME: &str = "disk-refused";
 const NUMBER_PREFIX: &str = "curlew-disk-1 ";
 const FIRST_NUMBERED_DATA_VERSION: u32 = 4;
@@ -128,29 +128,27 @@ impl<'a> DataDirectory<'a> {
     }
 
     /// Like [`Self::record_use`] for an auditor, which must have opened its store, since an empty one is
-    /// refused from then on. Returns whether the disk is accepted, which lasts until the ledger knows.
-    pub(crate) fn begin_auditor_start(&self) -> io::Result<bool> {
-        let is_accepted = self.get_path(ACCEPTANCE_FILE_NAME).try_exists()?;
-        if !is_accepted {
-            self.record_use()?;
+    /// refused from then on. An acceptance of the disk lasts until the ledger knows.
+    pub(crate) fn begin_auditor_start(&self, history: &DirectoryHistory) -> io::Result<DiskOrigin> {
+        if self.get_path(ACCEPTANCE_FILE_NAME).try_exists()? {
+            return Ok(DiskOrigin::Accepted);
         }
-        Ok(is_accepted)
+        self.record_use()?;
+        history.classify_disk()
     }
 
-    /// Records the ledger's `check`, before the auditor acknowledges a share. A refused disk does not enter
-    /// the history, so the auditor can return to the previous one.
+    /// Records the result of the `check`, before the auditor acknowledges a share.
     pub(crate) fn finish_auditor_start(&self, check: DiskCheck) -> anyhow::Result<()> {
         let refusal_path = self.get_path(REFUSAL_FILE_NAME);
         if check == DiskCheck::Refused {
             write_durably(&refusal_path, b"")?;
             bail!(
-                "it is an earlier copy that lacks the auditor's latest shares, and other firms have \
-                 unrepaired losses, so payments may depend on those shares. Mount the volume that the \
-                 auditor last ran on, and delete no disk. If it is lost, {}",
+                "it is an earlier copy that lacks the auditor's latest shares. Those may be on another \
+                 disk, or other firms have unrepaired losses. Mount the volume that the auditor last ran \
+                 on, and delete no disk. If it is lost, {}",
                 self.format_remedy()
             );
         }
-        DirectoryHistory::load(self.config)?.record_start()?;
         if refusal_path.try_exists()? {
             LabeledDisk.remove_file(&refusal_path)?;
         }
@@ -248,22 +246,12 @@ impl<'a> DataDirectory<'a> {
         names.iter().try_fold(false, |found, name| Ok(found || self.get_path(name).try_exists()?))
     }
 
-    /// If the superuser runs it, the node's user gets the files. That user owns the directory, or else
-    /// the key, since a new directory and the root of a new file system are the superuser's.
     fn write_acceptance(&self, number: u64) -> io::Result<()> {
-        let (directory, path) = (&self.config.data_directory, self.get_path(NUMBER_FILE_NAME));
-        let acceptance_path = self.get_path(ACCEPTANCE_FILE_NAME);
-        write_number(&acceptance_path, self.read_start_count()?)?;
-        write_number(&path, number)?;
-        if rustix::process::geteuid().is_root() {
-            let owners = [directory.metadata()?, self.config.key_file.metadata()?];
-            if let Some(owner) = owners.iter().find(|it| it.uid() != 0) {
-                for path in [directory, &path, &acceptance_path] {
-                    chown(path, Some(owner.uid()), Some(owner.gid()))?;
-                }
-            }
-        }
-        Ok(())
+        let start_count = self.read_start_count()?;
+        run_as_node_user(self.config, || {
+            write_number(&self.get_path(ACCEPTANCE_FILE_NAME), start_count)?;
+            write_number(&self.get_path(NUMBER_FILE_NAME), number)
+        })
     }
 
     /// Returns 0 for a disk of an earlier release, and `None` if the number is lost or corrupt.

@@ -14,6 +14,7 @@ mod ledger;
 mod links;
 pub mod membership;
 mod monitoring;
+mod node_user;
 mod process;
 
 pub use auditor::run_auditor;

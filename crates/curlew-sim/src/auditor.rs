@@ -5,10 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use curlew_auditor::byzantine::FaultyAuditor;
-use curlew_auditor::{Auditor, DiskCheck, JobQueue, StoreCommand, StoreRequest, StoreWriter};
+use curlew_auditor::{
+    Auditor, DiskCheck, DiskOrigin, JobQueue, StoreCommand, StoreRequest, StoreWriter,
+};
 use curlew_jobs::JobRunner;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::DiskCounter;
 use curlew_messages::{NodeId, codec};
 use curlew_relay::Router;
 use curlew_store::Store;
@@ -51,6 +54,12 @@ pub(crate) struct AuditorNode {
     is_backup_fixed: bool,
     /// Whether the operator has accepted the disk, until the ledger has checked it.
     is_disk_accepted: bool,
+    /// Whether the operator accepts the disk after its refusal, and restarts the process.
+    accepts_refused_disk: bool,
+    /// The machine's record of the counter, outside the disk.
+    recorded_counter: DiskCounter,
+    /// The counter of a later disk that still exists and that the record knows of, until the next admission.
+    hidden_counter: Option<DiskCounter>,
     /// The outage that began when the ledger refused the disk.
     refusal: Option<FaultId>,
     filter: Option<FaultyAuditor>,
@@ -77,6 +86,9 @@ impl AuditorNode {
             backup: SimulatedStore::create_empty(id),
             is_backup_fixed: false,
             is_disk_accepted: false,
+            accepts_refused_disk: true,
+            recorded_counter: DiskCounter::default(),
+            hidden_counter: None,
             refusal: None,
             filter: None,
         }
@@ -101,13 +113,25 @@ impl AuditorNode {
             DiskState::Empty => SimulatedStore::create_empty(self.id),
         });
         if disk_state != DiskState::Current {
-            (self.disk_loss_ms, self.is_disk_accepted) = (Some(now_ms), true);
+            (self.disk_loss_ms, self.accepts_refused_disk) = (Some(now_ms), true);
+            // A process exits on an empty directory until its operator has accepted that.
+            self.is_disk_accepted = disk_state == DiskState::Empty;
+        }
+    }
+
+    fn get_disk_origin(&self) -> DiskOrigin {
+        match self.hidden_counter {
+            _ if self.is_disk_accepted => DiskOrigin::Accepted,
+            Some(counter) => DiskOrigin::Separate(counter),
+            None => DiskOrigin::InPlace(self.recorded_counter),
         }
     }
 
     fn finish_store_group(&mut self, now_ms: u64) {
         self.is_committing = false;
         self.writer.finish_group().expect(MEMORY_CANNOT_FAIL);
+        // The counter of an earlier copy is lower until the ledger has admitted it.
+        self.recorded_counter = self.recorded_counter.max(self.writer.store().get_counter());
         self.writer.handle_timeout(now_ms).expect(MEMORY_CANNOT_FAIL);
         let machine = self.machine.as_mut().expect("only a running process gets input");
         for completion in self.writer.poll_completions() {
@@ -123,7 +147,8 @@ impl Simulation {
         (node.backup, node.is_backup_fixed) = (node.writer.store().open_copy(), true);
     }
 
-    /// Exchanges the disk of `id`, which is down, with that of [`Self::back_up_disk`].
+    /// Exchanges the disk of `id`, which is down, with that of [`Self::back_up_disk`]. Unless
+    /// [`Self::reveal_disk_swap`] follows, the machine finds the previous disk overwritten.
     pub fn swap_disks(&mut self, id: AuditorId) {
         let node = self.record_file_loss(id);
         let unmounted = node.writer.store().open_copy();
@@ -137,9 +162,22 @@ impl Simulation {
         node.writer = StoreWriter::new(node.writer.store().open_copy());
     }
 
-    /// Lets `id` start without the operator's statement that every replacement of its disk otherwise has.
+    /// Lets the machine of `id`, which is down, find that the disk that it last ran on may still exist.
+    pub fn reveal_disk_swap(&mut self, id: AuditorId) {
+        let node = &mut self.auditors[usize::from(id.0)];
+        node.hidden_counter = Some(node.recorded_counter);
+    }
+
+    /// Makes the record of `id`, which is down, as old as its disk, as a snapshot of the whole machine does.
+    pub fn revert_disk_record(&mut self, id: AuditorId) {
+        let node = &mut self.auditors[usize::from(id.0)];
+        node.recorded_counter = node.writer.store().get_counter();
+    }
+
+    /// Lets `id` stay down if its disk is refused. Otherwise its operator accepts that disk at once.
     pub fn withdraw_disk_acceptance(&mut self, id: AuditorId) {
-        self.auditors[usize::from(id.0)].is_disk_accepted = false;
+        let node = &mut self.auditors[usize::from(id.0)];
+        (node.is_disk_accepted, node.accepts_refused_disk) = (false, false);
     }
 
     /// If `id` has exited because the ledger refused its disk, returns that outage once.
@@ -175,7 +213,7 @@ impl Simulation {
         let (now_ms, height) = (self.now_ms(), self.blocks().len() as u64);
         let node = &mut self.auditors[usize::from(id.0)];
         (node.disk_loss_ms, node.loss_height) = (Some(now_ms), Some(height));
-        node.is_disk_accepted = true;
+        node.accepts_refused_disk = true;
         node
     }
 
@@ -214,7 +252,11 @@ impl Simulation {
             Some(PlantedBug::DoubleVotes) => Some(AuditorBehaviour::EquivocatingVotes),
             _ => self.config.faulty_auditors.get(&id).copied(),
         };
+        let is_earlier_release = !self.network().protocol().refuses_old_disks;
         let node = &mut self.auditors[usize::from(id.0)];
+        // This release waits for the upgrade of such a network, unless its disk is accepted.
+        node.is_disk_accepted |= is_earlier_release && node.accepts_refused_disk;
+        let origin = node.get_disk_origin();
         node.filter = behaviour.map(|it| FaultyAuditor::new(network.clone(), keystore.clone(), it));
         let store = node.writer.store();
         let records = store.disk.open.iter().map(|(&batch, record)| (batch, record.to_vec()));
@@ -231,7 +273,7 @@ impl Simulation {
         let machine = node.machine.insert(machine.expect("the auditor encoded its records"));
         if !self.config.has_bug(PlantedBug::UncheckedDisks) {
             let nonce = u64::from(incarnation) << 32;
-            machine.start_disk_check(store.get_counter(), node.is_disk_accepted, nonce);
+            machine.start_disk_check(store.get_counter(), origin, nonce);
         }
     }
 
@@ -272,7 +314,7 @@ impl Simulation {
         machine.handle_timeout(now_ms);
         match machine.get_disk_check() {
             DiskCheck::Pending => {}
-            DiskCheck::Passed => node.is_disk_accepted = false,
+            DiskCheck::Passed => (node.is_disk_accepted, node.hidden_counter) = (false, None),
             DiskCheck::Refused => return self.stop_refused_auditor(id),
         }
         let (mut frames, mut timeout_ms) = (machine.poll_frames(), machine.poll_timeout());
@@ -309,7 +351,13 @@ impl Simulation {
             self.report_violation(Invariant::JustifiedBlame, description);
         }
         let outage = self.begin_fault(Fault::Crash(vec![NodeId::Auditor(id)], DiskState::Current));
-        self.auditors[usize::from(id.0)].refusal = Some(outage);
+        let node = &mut self.auditors[usize::from(id.0)];
+        if node.accepts_refused_disk {
+            node.is_disk_accepted = true;
+            self.end_fault(outage);
+        } else {
+            node.refusal = Some(outage);
+        }
     }
 
     /// Queues the auditor's request, and applies the queue unless a commit is in progress.

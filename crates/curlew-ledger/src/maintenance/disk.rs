@@ -7,7 +7,8 @@
 //! is restarted.
 //!
 //! The disk with the missing shares may still exist, behind a snapshot or a wrong mount. Running on the
-//! old one gives it up, so the ledger allows that only while every row has enough other holders.
+//! old one gives it up. Without the operator's acceptance, the ledger therefore allows that only if the auditor
+//! finds that disk overwritten, and while every row has enough other holders.
 
 use std::collections::BTreeMap;
 
@@ -53,6 +54,11 @@ impl DiskState {
     fn may_record_loss(&self, context: &Context<'_>) -> bool {
         context.network.protocol().records_losses_at_once
             || context.now.time_ms >= self.repair_due_ms
+    }
+
+    /// An incarnation without a count has no acknowledgement, and no disk need have stored it.
+    fn has_acknowledged_after(&self, counter: DiskCounter) -> bool {
+        self.counter.count > 0 && self.counter > counter
     }
 
     fn start_due_repair(
@@ -153,12 +159,9 @@ impl Disks {
     ) {
         let (auditor, now) = (report.auditor, context.now);
         let state = self.0.entry(auditor).or_default();
-        let needs_repair = match report.finding {
-            DiskFinding::Start(counter) | DiskFinding::AcceptedStart(counter) => {
-                counter.incarnation != state.counter.incarnation || counter < state.counter
-            }
-            DiskFinding::Corruption(_) => true,
-        };
+        let needs_repair = report.finding.get_start_counter().is_none_or(|counter| {
+            counter.incarnation != state.counter.incarnation || counter < state.counter
+        });
         // An auditor that was declared lost has no share that could be repaired.
         if !(state.height..now.height).contains(&report.height)
             || now.time_ms < state.due_ms
@@ -168,16 +171,22 @@ impl Disks {
             return;
         }
         (state.height, state.due_ms) = (now.height, now.time_ms + MIN_INTERVAL_MS);
+        let may_have_later_disk = matches!(report.finding,
+            DiskFinding::StartAfter { predecessor, .. } if state.has_acknowledged_after(predecessor));
         match report.finding {
-            DiskFinding::Start(_)
+            DiskFinding::Start(counter) | DiskFinding::StartAfter { counter, .. }
                 if needs_repair
                     && context.network.protocol().refuses_old_disks
-                    && resharing.count_unrepaired_firms(context.network, Some(auditor))
-                        > MAX_LOST_FIRM_COUNT =>
+                    && (may_have_later_disk
+                        || resharing.count_unrepaired_firms(context.network, Some(auditor))
+                            > MAX_LOST_FIRM_COUNT) =>
             {
+                report.finding = DiskFinding::Start(counter);
                 return context.emit(MaintenanceEvent::DiskRefused(report));
             }
-            DiskFinding::Start(mut counter) | DiskFinding::AcceptedStart(mut counter) => {
+            DiskFinding::Start(mut counter)
+            | DiskFinding::AcceptedStart(mut counter)
+            | DiskFinding::StartAfter { mut counter, .. } => {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
                     resharing.record_disk_loss(context, auditor);

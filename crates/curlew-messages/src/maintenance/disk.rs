@@ -32,6 +32,27 @@ pub enum DiskFinding {
     AcceptedStart(
         #[serde(deserialize_with = "crate::codec::since_v4::deserialize_variant")] DiskCounter,
     ),
+    /// Like `Start`, but an old disk is refused if the auditor has acknowledged shares after `predecessor`. Its
+    /// events have `Start`.
+    StartAfter {
+        /// The counter that the process started with.
+        #[serde(deserialize_with = "crate::codec::since_v5::deserialize_variant")]
+        counter: DiskCounter,
+        /// The last counter of the disk that this one is, or has overwritten. A later disk may still exist.
+        predecessor: DiskCounter,
+    },
+}
+
+impl DiskFinding {
+    /// Returns the counter of a start.
+    pub fn get_start_counter(&self) -> Option<DiskCounter> {
+        match *self {
+            Self::Start(counter)
+            | Self::AcceptedStart(counter)
+            | Self::StartAfter { counter, .. } => Some(counter),
+            Self::Corruption(_) => None,
+        }
+    }
 }
 
 /// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`](super::MaintenanceEvent::DiskRecorded).

@@ -23,6 +23,7 @@ use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
 use crate::config::{AuditorConfig, Role};
 use crate::data_directory::DataDirectory;
+use crate::directory_history::DirectoryHistory;
 use crate::links::{relay_frame, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
@@ -43,17 +44,18 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
     let disk = DataDirectory::new(&config.node, Role::Auditor);
-    let is_accepted = disk.begin_auditor_start().with_context(|| disk.describe_failure())?;
+    let history = DirectoryHistory::load(&config.node).with_context(|| disk.describe_failure())?;
+    let origin = disk.begin_auditor_start(&history).with_context(|| disk.describe_failure())?;
     log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();
     let mut auditor = Auditor::new(network, id, keystore, recovery.open_items)?;
     let nonce = Secret::generate().expose().first_chunk().copied().map(u64::from_le_bytes);
     let nonce = nonce.expect("a secret is longer than a nonce");
-    auditor.start_disk_check(store.counter(), is_accepted, nonce);
+    auditor.start_disk_check(store.counter(), origin, nonce);
     configure_event_loop().build()?.block_on(async {
         tokio::select! {
-            result = tokio::spawn(drive_auditor(config, identity, auditor, store)) => result?,
+            result = tokio::spawn(drive_auditor(config, identity, auditor, store, history)) => result?,
             result = wait_for_shutdown() => result,
         }
     })
@@ -64,12 +66,13 @@ async fn drive_auditor(
     identity: Identity,
     mut auditor: Auditor,
     store: ShareStore,
+    history: DirectoryHistory,
 ) -> anyhow::Result<()> {
     let mut registry = Registry::default();
     let NodeId::Auditor(id) = identity.node else { unreachable!("the role is checked") };
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let mut maintenance = JobThread::spawn(&identity, id, hooks.wrap_vault(store.vault().clone()))?;
-    let mut store = StoreThread::spawn(store, maintenance.inputs.clone(), &mut registry)?;
+    let mut store = StoreThread::spawn(store, history, maintenance.inputs.clone(), &mut registry)?;
     let (endpoint, mut events) =
         start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
     let mut monitor = Monitor::start(config.node.monitoring_address, registry).await?;

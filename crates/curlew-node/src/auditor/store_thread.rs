@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::job_thread::JobInputSender;
 use super::scrub_thread::spawn_scrub_thread;
+use crate::directory_history::DirectoryHistory;
 use crate::process::Clock;
 
 /// The most requests that wait for the disk.
@@ -29,6 +30,7 @@ pub(super) struct StoreThread {
 impl StoreThread {
     pub(super) fn spawn(
         store: ShareStore,
+        history: DirectoryHistory,
         job_inputs: JobInputSender,
         registry: &mut Registry,
     ) -> io::Result<Self> {
@@ -40,8 +42,14 @@ impl StoreThread {
         let (vault, failures) = (store.vault().clone(), sender.clone());
         thread::Builder::new().name("store".into()).spawn(move || {
             let writer = StoreWriter::new(store);
-            let result =
-                run_writer(writer, &job_inputs, &request_receiver, &sender, &commit_seconds);
+            let result = run_writer(
+                writer,
+                history,
+                &job_inputs,
+                &request_receiver,
+                &sender,
+                &commit_seconds,
+            );
             if let Err(error) = result {
                 let _ = sender.send(Err(error.into()));
             }
@@ -65,6 +73,7 @@ impl StoreThread {
 
 fn run_writer(
     mut writer: StoreWriter<ShareStore>,
+    mut history: DirectoryHistory,
     job_inputs: &JobInputSender,
     requests: &mpsc::Receiver<StoreRequest>,
     completions: &UnboundedSender<anyhow::Result<StoreCompletion>>,
@@ -74,7 +83,7 @@ fn run_writer(
         writer.poll_completions().into_iter().for_each(|it| drop(completions.send(Ok(it))));
         job_inputs.send_inputs(writer.poll_job_inputs());
     };
-    let clock = Clock::start();
+    let (clock, mut recorded_counter) = (Clock::start(), writer.store().counter());
     loop {
         let timeout = Duration::from_millis(writer.poll_timeout().saturating_sub(clock.now_ms()));
         let first = match requests.recv_timeout(timeout) {
@@ -87,6 +96,11 @@ fn run_writer(
         }
         let commit_start = writer.is_commit_due().then(Instant::now);
         writer.finish_group()?;
+        // The counter of a refused disk never changes, so that disk does not enter the history.
+        let counter = writer.store().counter();
+        if std::mem::replace(&mut recorded_counter, counter) != counter {
+            history.record_counter(counter)?;
+        }
         commit_start.inspect(|start| commit_seconds.observe(start.elapsed().as_secs_f64()));
         send_outputs(&mut writer);
         writer.handle_timeout(clock.now_ms())?;

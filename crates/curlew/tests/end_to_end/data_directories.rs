@@ -1,7 +1,7 @@
 //! When a node may start without its data.
 
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
@@ -224,14 +224,9 @@ fn auditor_runs_on_only_one_of_a_volume_and_its_snapshot() {
             swap_block_devices(&directory, &unmounted);
             start_node(&cluster, &node, "")
         };
-        if restarts_on_volume {
-            check_earlier_copy_error(start_on_other_device());
-            start_node(&cluster, &node, "--disk-lost").expect_success();
-            start_on_other_device().expect_error(&["was stated to be lost", "accept-disk"]);
-        } else {
-            start_on_other_device().expect_success();
-            check_earlier_copy_error(start_on_other_device());
-        }
+        check_earlier_copy_error(start_on_other_device());
+        start_node(&cluster, &node, "--disk-lost").expect_success();
+        start_on_other_device().expect_error(&["was stated to be lost", "accept-disk"]);
         accept_disk(&cluster, &node).expect_success();
         start_node(&cluster, &node, "").expect_success();
         wait_for_holders(&cluster);
@@ -256,9 +251,9 @@ fn auditor_runs_on_only_one_of_a_volume_and_its_equal_snapshot() {
     wait_for_holders(&cluster);
 }
 
-/// Starts 4 of 7 auditors on snapshots from before a refresh, and returns the 2 that the ledger refuses.
+/// Starts 4 of 7 auditors on snapshots from before a refresh, and returns them. The ledger refuses all.
 /// The snapshots include the files beside the key, which is like having no record there.
-fn start_four_auditors_on_machine_snapshots(cluster: &TestCluster) -> [Node; 2] {
+fn start_four_auditors_on_machine_snapshots(cluster: &TestCluster) -> [Node; 4] {
     cluster.generate_payments("payments.csv", PAYMENT_COUNT, "");
     cluster.run_command("submit payments.csv --wait").expect_success();
     wait_for_holders(cluster);
@@ -272,14 +267,10 @@ fn start_four_auditors_on_machine_snapshots(cluster: &TestCluster) -> [Node; 2] 
     nodes
         .iter()
         .for_each(|node| swap_block_devices(&node.directory, &cluster.get_path(&node.name)));
-    let [first, second, refused @ ..] = nodes;
-    for node in [first, second] {
-        start_node(cluster, &node, "").expect_success();
+    for node in nodes.iter().chain(&nodes[2..]) {
+        check_earlier_copy_error(start_node(cluster, node, ""));
     }
-    for node in refused.iter().chain(&refused) {
-        start_node(cluster, node, "").expect_error(&["unrepaired losses", "accept-disk"]);
-    }
-    refused
+    nodes
 }
 
 #[test]
@@ -295,14 +286,15 @@ fn four_auditors_on_snapshots_of_their_machines_lose_no_payment() {
 #[test]
 fn disk_that_the_ledger_has_refused_can_be_accepted_once() {
     let cluster = TestCluster::start(1);
-    let [lost, returning] = start_four_auditors_on_machine_snapshots(&cluster);
+    let [lost, returning @ ..] = start_four_auditors_on_machine_snapshots(&cluster);
     accept_disk(&cluster, &lost).expect_success();
     start_node(&cluster, &lost, "").expect_success();
     accept_disk(&cluster, &lost).expect_error(&["is not lost"]);
     // Only the data volume returns, so the refused start must have left no record against it.
-    let volume = cluster.get_path(&returning.name).join("data");
-    swap_block_devices(&returning.data_directory(), &volume);
-    start_node(&cluster, &returning, "").expect_success();
+    for node in returning {
+        swap_block_devices(&node.data_directory(), &cluster.get_path(&node.name).join("data"));
+        start_node(&cluster, &node, "").expect_success();
+    }
     wait_for_holders(&cluster);
 }
 
@@ -506,6 +498,29 @@ fn auditor_refuses_a_volume_that_returns_after_its_loss() {
         start_node(&cluster, &node, "--disk-lost").expect_success();
     }
     wait_for_holders(&cluster);
+}
+
+/// Only the superuser can give a directory away, so for any other user the command must merely succeed.
+#[test]
+fn acceptance_gives_no_target_of_a_link_to_the_node_user() {
+    let cluster = TestCluster::create();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (directory, target) = (cluster.get_path("cluster"), cluster.get_path("target"));
+    let creation = LocalCluster::open_or_create(&directory, Topology::default());
+    let node = runtime.block_on(creation).unwrap().get_node("f01-a1").unwrap().clone();
+    fs::create_dir(&target).unwrap();
+    symlink(&target, node.data_directory()).unwrap();
+    let expected = target.metadata().unwrap().uid();
+    if rustix::process::geteuid().is_root() {
+        for entry in list_entries(&node.directory) {
+            lchown(entry.path(), Some(UNPRIVILEGED_USER_ID), None).unwrap();
+        }
+        accept_disk(&cluster, &node).expect_error(&["is a symbolic link of user"]);
+        assert_eq!(list_entries(&target).len(), 1);
+    } else {
+        accept_disk(&cluster, &node).expect_success();
+    }
+    assert_eq!(target.metadata().unwrap().uid(), expected);
 }
 
 #[test]

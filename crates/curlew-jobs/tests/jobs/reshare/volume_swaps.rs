@@ -1,9 +1,9 @@
-//! Auditors that alternate between two volumes, without any guard of their data directories.
+//! Auditors that alternate between two volumes. With [`swap_volumes`], their machines do not notice that.
 
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::Motion;
 use curlew_rules::MemberId;
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, Fault, Simulation};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -171,4 +171,71 @@ fn no_sequence_of_volume_swaps_loses_a_payment() {
         }
         assert_complete_repair(&mut network, &format!("seed {seed}"));
     }
+}
+
+fn mount_separate_volume(simulation: &mut Simulation, auditor: AuditorId) {
+    simulation.swap_disks(auditor);
+    simulation.reveal_disk_swap(auditor);
+}
+
+fn mount_machine_snapshot(simulation: &mut Simulation, auditor: AuditorId) {
+    simulation.swap_disks(auditor);
+    simulation.revert_disk_record(auditor);
+}
+
+fn mount_volume_without_record(simulation: &mut Simulation, auditor: AuditorId) {
+    mount_machine_snapshot(simulation, auditor);
+    simulation.reveal_disk_swap(auditor);
+}
+
+#[track_caller]
+fn assert_refusals_and_no_loss(simulation: &mut Simulation, auditors: &[AuditorId], label: &str) {
+    simulation.run_for(10_000);
+    assert_eq!(remount_refused_auditors(simulation, auditors), auditors.len(), "{label}");
+    let is_ready = |it: &Simulation| auditors.iter().all(|&id| it.is_auditor_ready(id));
+    assert!(simulation.run_until(TIMEOUT_MS, is_ready), "{label}");
+    let mut events = simulation.list_maintenance_events();
+    assert!(events.all(|it| it.get_loss().is_none()), "{label}");
+}
+
+#[test]
+fn no_start_on_a_copy_gives_up_the_shares_of_its_volume() {
+    let mounts: [Mount; _] =
+        [mount_separate_volume, mount_machine_snapshot, mount_volume_without_record];
+    for (index, mount) in mounts.into_iter().enumerate() {
+        for auditor_count in [1, 2, 4] {
+            let (mut network, auditors) = start_with_earlier_copies();
+            let (auditors, label) = (&auditors[..auditor_count], format!("mount {index}"));
+            restart_unaccepted(&mut network.simulation, auditors, mount);
+            assert_refusals_and_no_loss(&mut network.simulation, auditors, &label);
+            assert_complete_repair(&mut network, &label);
+        }
+    }
+}
+
+#[test]
+fn copy_is_refused_although_the_ledger_lacks_the_later_acknowledgements() {
+    let mut network = Network::from_config(Config::new(1, 7), PAYMENT_COUNT);
+    let (simulation, auditors) = (&mut network.simulation, [AuditorId(0)]);
+    simulation.back_up_disk(auditors[0]);
+    let fault = simulation.begin_fault(Fault::EvidenceLoss(simulation.network().firms().collect()));
+    simulation.submit_payments(MemberId(0), 5, 0);
+    simulation.run_for(1000);
+    restart_unaccepted(simulation, &auditors, mount_separate_volume);
+    simulation.run_for(1500);
+    simulation.end_fault(fault);
+    assert_refusals_and_no_loss(simulation, &auditors, "unordered acknowledgements");
+}
+
+#[test]
+fn copies_wait_for_a_protocol_version_that_can_refuse_them() {
+    let config = Config { genesis_version: 3, ..Config::new(1, 7) };
+    let mut network = Network::from_config(config, PAYMENT_COUNT);
+    let (simulation, auditors) = (&mut network.simulation, [0, 1, 2, 3].map(AuditorId));
+    auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+    add_payments(simulation);
+    restart_unaccepted(simulation, &auditors, mount_volume_without_record);
+    simulation.run_for(10_000);
+    simulation.activate_latest_version();
+    assert_refusals_and_no_loss(simulation, &auditors, "upgrade");
 }
