@@ -8,7 +8,7 @@ use curlew_messages::message::Message;
 use curlew_messages::{FirmId, NodeId, codec};
 use curlew_rules::MemberId;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub enum CounterGroup {
     /// They get every counter.
     LedgerNodes,
-    /// They get a counter only if the ledger nodes do not store it.
+    /// They get each counter that the ledger nodes do not store, and a few others.
     Auditors,
 }
 
@@ -67,34 +67,43 @@ impl LedgerClient {
         self.counter_route.lock().finish_collected_round(&self.get_network(), &round, &receipts)
     }
 
-    /// Stores `counter` at a quorum of either group, and returns the group with its unverified previous values.
-    pub async fn swap_advice_counter(
+    /// Stores `counter` at a quorum of ledger nodes, and returns their unverified previous values. If that
+    /// takes [`FALLBACK_DELAY`], it also runs `fallback`, and returns the first success.
+    pub async fn swap_advice_counter<T>(
         &self,
         counter: SealedCounter,
-    ) -> Option<(CounterGroup, Vec<SealedCounter>)> {
-        let swap = async |group| {
-            let (nodes, quorum) = self.list_group(group);
-            let swaps = FuturesUnordered::new();
-            nodes.into_iter().for_each(|node| swaps.push(self.request_swap(node, Some(counter))));
-            let previous: Vec<_> =
-                swaps.filter_map(std::future::ready).take(quorum).collect().await;
-            (previous.len() == quorum).then_some((group, previous))
-        };
+        fallback: impl Future<Output = Option<T>>,
+    ) -> Option<Either<Vec<SealedCounter>, T>> {
         let fall_back = async {
             sleep(FALLBACK_DELAY).await;
-            swap(CounterGroup::Auditors).await
+            fallback.await
         };
         let start = Instant::now();
         let result = tokio::select! {
             biased;
-            Some(previous) = swap(CounterGroup::LedgerNodes) => Some(previous),
-            Some(previous) = fall_back => Some(previous),
+            Some(previous) = self.swap_group_counter(CounterGroup::LedgerNodes, counter) => {
+                Some(Either::Left(previous))
+            }
+            Some(output) = fall_back => Some(Either::Right(output)),
             else => None,
         };
-        let is_at_ledger = matches!(result, Some((CounterGroup::LedgerNodes, _)));
+        let is_at_ledger = matches!(result, Some(Either::Left(_)));
         let duration_ms = is_at_ledger.then(|| start.elapsed().as_millis() as u64);
         self.counter_route.lock().finish_direct_round(duration_ms);
         result
+    }
+
+    /// Stores `counter` at a quorum of `group`, and returns their unverified previous values.
+    pub async fn swap_group_counter(
+        &self,
+        group: CounterGroup,
+        counter: SealedCounter,
+    ) -> Option<Vec<SealedCounter>> {
+        let (nodes, quorum) = self.list_group(group);
+        let swaps = FuturesUnordered::new();
+        nodes.into_iter().for_each(|node| swaps.push(self.request_swap(node, Some(counter))));
+        let previous: Vec<_> = swaps.filter_map(std::future::ready).take(quorum).collect().await;
+        (previous.len() == quorum).then_some(previous)
     }
 
     /// Returns the unverified counters of `group`, unless no quorum replies in time. It waits for the others too,

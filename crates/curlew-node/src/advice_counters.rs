@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use curlew_counters::{CounterFile, KeyIssuer, StoreRequest};
-use curlew_disk::SystemDisk;
+use curlew_disk::{Disk, LabeledDisk, SystemDisk, ignore_missing};
 use curlew_messages::{Network, NodeId};
 use curlew_transport::Endpoint;
 use tokio::sync::watch;
@@ -18,8 +18,15 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 /// Gateways send their counters at the same times, so those that follow the first so closely share its sync.
 const SYNC_DELAY: Duration = Duration::from_millis(20);
 
+const FILE_NAME: &str = "advice-counters";
+
 /// Takes each request with its sender.
 pub(crate) type CounterStore = SyncSender<(NodeId, StoreRequest)>;
+
+/// Erases the counters of a disk that may be old, since a gateway would take them for its latest ones.
+pub(crate) fn erase_counters(data_directory: &Path) -> std::io::Result<()> {
+    ignore_missing(LabeledDisk.remove_file(&data_directory.join(FILE_NAME))).map(drop)
+}
 
 /// Starts the thread, with a file in `data_directory`. Only a ledger node has `keys`.
 pub(crate) fn start_counter_store(
@@ -27,7 +34,7 @@ pub(crate) fn start_counter_store(
     endpoint: Endpoint<NodeId>,
     keys: Option<(KeyIssuer, watch::Receiver<Arc<Network>>)>,
 ) -> anyhow::Result<CounterStore> {
-    let path = data_directory.join("advice-counters");
+    let path = data_directory.join(FILE_NAME);
     let file = CounterFile::open(&SystemDisk, &path)
         .with_context(|| format!("cannot open {}", path.display()))?;
     let get_key = move |process: NodeId| {

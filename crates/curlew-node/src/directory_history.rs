@@ -130,6 +130,12 @@ impl DirectoryHistory {
         })
     }
 
+    /// Whether the data directory, whose store has `counter`, may lack a write of the latest start.
+    pub(crate) fn may_be_behind(&self, counter: DiskCounter) -> io::Result<bool> {
+        let is_copy = |it: &Comparison| !it.has_same_id || it.lacks_start;
+        Ok(counter < self.counter || self.compare_directories()?.iter().any(is_copy))
+    }
+
     fn compare_directories(&self) -> io::Result<Vec<Comparison>> {
         let mut comparisons = Vec::<Comparison>::new();
         for (name, latest) in &self.record.current {

@@ -6,7 +6,7 @@ mod scrub_thread;
 mod store_thread;
 
 use anyhow::Context;
-use curlew_auditor::{Auditor, DiskCheck, log_corruption};
+use curlew_auditor::{Auditor, DiskCheck, DiskOrigin, log_corruption};
 use curlew_crypto::Secret;
 use curlew_messages::NodeId;
 use curlew_messages::liveness::get_heartbeat_interval_ms;
@@ -19,7 +19,7 @@ use tracing::info;
 use self::advice_counters::AdviceCounters;
 use self::job_thread::JobThread;
 use self::store_thread::StoreThread;
-use crate::advice_counters::start_counter_store;
+use crate::advice_counters::{erase_counters, start_counter_store};
 use crate::behaviour::Hooks;
 use crate::config::{AuditorConfig, Role};
 use crate::data_directory::DataDirectory;
@@ -46,6 +46,9 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let disk = DataDirectory::new(&config.node, Role::Auditor);
     let history = DirectoryHistory::load(&config.node).with_context(|| disk.describe_failure())?;
     let origin = disk.begin_auditor_start(&history).with_context(|| disk.describe_failure())?;
+    if origin == DiskOrigin::Accepted || history.may_be_behind(store.counter())? {
+        erase_counters(&config.node.data_directory)?;
+    }
     log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();

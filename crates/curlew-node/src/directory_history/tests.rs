@@ -48,10 +48,13 @@ fn latest_directory_and_a_backup_that_has_replaced_it_are_in_place() {
     for name in DIRECTORIES.map(|it| it.trim_matches('.')) {
         let machine = Machine::create();
         assert_eq!(machine.classify_disk(), (DiskOrigin::InPlace(LATEST), false));
+        let actual = [FIRST, LATEST].map(|it| machine.load_history().may_be_behind(it).unwrap());
+        assert_eq!(actual, [true, false]);
         let [copy, directory] = ["copy", "data"].map(|it| machine.get_path(it).join(name));
         fs::remove_dir_all(&directory).unwrap();
         fs::rename(copy, directory).unwrap();
         assert_eq!(machine.classify_disk(), (DiskOrigin::InPlace(LATEST), false), "{name}");
+        assert!(machine.load_history().may_be_behind(LATEST).unwrap(), "{name}");
     }
 }
 

@@ -48,7 +48,7 @@ const REVOKED: &[u8] = &[1];
 const COMPARED_TABLE: u8 = 3;
 /// By the tag of each granted position, and of its alias: the [`SealedTransaction`].
 const TRANSACTION_TABLE: u8 = 4;
-/// One row: the nonce of the latest start of which a quorum of ledger nodes has stored a counter.
+/// By `CounterGroup`: the nonce of the latest start of which a quorum of that group has stored a counter.
 const ACKNOWLEDGED_START_TABLE: u8 = 5;
 /// One row: the nonce of the latest start that has closed its verified session.
 const CLOSED_START_TABLE: u8 = 6;
@@ -62,6 +62,8 @@ pub(super) struct StoredCounters {
     pub(super) auditors: Vec<SealedCounter>,
     /// The fewest ledger nodes that overlap with every quorum.
     pub(super) min_ledger_node_count: usize,
+    /// The fewest auditors that overlap with every majority.
+    pub(super) min_auditor_count: usize,
 }
 
 /// The inode number and the creation time of a directory, which a copy does not preserve.

@@ -7,16 +7,18 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use curlew_gateway::{AdviceCommand, AdviceResult, IDLE_TICK_INTERVAL_MS, Presentation};
 use curlew_ledger_client::{CounterGroup, LedgerClient};
 use curlew_messages::FirmId;
 use curlew_rules::MemberId;
+use futures::future::Either;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::advice_log::{AdviceLog, StoredCounters};
@@ -30,6 +32,11 @@ const COUNTER_INTERVAL_MS: u64 = 100;
 const MAX_PENDING_COUNTER_COUNT: usize = 64;
 /// One of several processes abstains while a write has taken this long, so that the others decide.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A start waits this long for absent auditors, if too few of the others can vouch for the log.
+const ABSENT_AUDITOR_TIMEOUT: Duration = Duration::from_secs(20);
+/// The longest time for which a new or emptied auditor lacks a counter, and so vouches for nothing.
+const AUDITOR_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+const AUDITOR_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_COMMANDS_PER_SYNC: usize = 1 << 16;
 
 type Commands = mpsc::UnboundedReceiver<AdviceCommand>;
@@ -65,14 +72,29 @@ pub(super) async fn run_advice_log(
     let (count_sender, sent_count) = watch::channel(SentCount::default());
     let mut first_count = sent_count.clone();
     let verify_and_send = async {
+        let mut deadline = None;
         let counters = loop {
             match tokio::join!(
                 ledger.read_advice_counters(CounterGroup::LedgerNodes),
                 ledger.read_advice_counters(CounterGroup::Auditors)
             ) {
                 (Some(ledger_nodes), Some(auditors)) => {
-                    let min_ledger_node_count = ledger.get_network().max_faulty_firm_count() + 1;
-                    break StoredCounters { ledger_nodes, auditors, min_ledger_node_count };
+                    let network = ledger.get_network();
+                    let auditor_count = network.auditors().count();
+                    let counters = StoredCounters {
+                        ledger_nodes,
+                        auditors,
+                        min_ledger_node_count: network.max_faulty_firm_count() + 1,
+                        min_auditor_count: auditor_count.div_ceil(2),
+                    };
+                    let deadline = *deadline.get_or_insert(Instant::now() + ABSENT_AUDITOR_TIMEOUT);
+                    if counters.auditors.len() >= auditor_count
+                        || Instant::now() >= deadline
+                        || !storage.needs_further_auditors(&counters)?
+                    {
+                        break counters;
+                    }
+                    mark_verified().await;
                 }
                 // Every request but a new advice works without the auditors' counters.
                 (Some(_), None) => mark_verified().await,
@@ -80,16 +102,15 @@ pub(super) async fn run_advice_log(
             }
         };
         spawn_blocking(move || storage.verify_advice_log(&counters)).await??;
-        // A snapshot of a ready gateway then shows that the ledger nodes must have a counter.
-        let mark_after_first_count = async {
+        // A snapshot of a ready gateway then shows that both groups must have a counter.
+        let auditors = AuditorCounters { log: &log, ledger: &ledger, sent_count: 0.into() };
+        let mark_and_refresh = async {
+            let has_first_count = auditors.store_first_count().await?;
             let _ = first_count.changed().await;
             mark_verified().await;
-            Ok(())
+            auditors.refresh_counters(has_first_count).await
         };
-        tokio::try_join!(
-            send_counters(member, &log, &ledger, &driver, count_sender),
-            mark_after_first_count
-        )
+        tokio::try_join!(send_counters(member, &auditors, &driver, count_sender), mark_and_refresh)
     };
     tokio::select! {
         result = verify_and_send => result.map(drop),
@@ -100,8 +121,7 @@ pub(super) async fn run_advice_log(
 /// Publishes each count to `sent_count` once a quorum has stored it, or its direct round has timed out.
 async fn send_counters(
     member: MemberId,
-    log: &Arc<AdviceLog>,
-    ledger: &LedgerClient,
+    auditors @ &AuditorCounters { log, ledger, .. }: &AuditorCounters<'_>,
     driver: &DriverHandle,
     sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
@@ -125,9 +145,19 @@ async fn send_counters(
         let round = ledger.route_advice_counter(clock.get_unix_ms(), member, counter);
         async move {
             let Some(round) = round else {
-                let (group, counters) = ledger.swap_advice_counter(counter).await.unzip();
-                let result = log.check_counters(&counters.unwrap_or_default(), previous_count);
-                return result.map(|()| Some((count, group)));
+                let fallback = async {
+                    let result = auditors.store_count(count).await;
+                    result.map(|is_stored| is_stored.then_some(())).transpose()
+                };
+                let group = match ledger.swap_advice_counter(counter, fallback).await {
+                    Some(Either::Left(previous)) => {
+                        log.check_counters(&previous, previous_count)?;
+                        Some(CounterGroup::LedgerNodes)
+                    }
+                    Some(Either::Right(result)) => result.map(|()| Some(CounterGroup::Auditors))?,
+                    None => None,
+                };
+                return io::Result::Ok(Some((count, group)));
             };
             // After a failure the next rounds are direct, and decide for this count too.
             let Some(heights) = ledger.collect_advice_counter(round).await else { return Ok(None) };
@@ -143,12 +173,55 @@ async fn send_counters(
         let Some((count, group)) = result else { continue };
         if group == Some(CounterGroup::LedgerNodes) && !is_acknowledged {
             let writer = log.clone();
-            spawn_blocking(move || writer.record_acknowledgement()).await??;
+            spawn_blocking(move || writer.record_acknowledgement(CounterGroup::LedgerNodes))
+                .await??;
             is_acknowledged = true;
         }
         sent_count.send_replace(SentCount { count, is_stored: group.is_some() });
     }
     Ok(())
+}
+
+/// Sends counters to the auditors: those that the ledger nodes do not store, and a periodic one. An auditor
+/// without any has therefore lost its disk or is new, and does not vouch for the log.
+struct AuditorCounters<'a> {
+    log: &'a Arc<AdviceLog>,
+    ledger: &'a LedgerClient,
+    /// The greatest count that was sent to them. No later counter is lower.
+    sent_count: AtomicU64,
+}
+
+impl AuditorCounters<'_> {
+    /// Returns whether a majority has stored at least `count`.
+    async fn store_count(&self, count: u64) -> io::Result<bool> {
+        let previous_count = self.sent_count.fetch_max(count, Ordering::SeqCst);
+        let counter = self.log.seal_counter(count.max(previous_count));
+        match self.ledger.swap_group_counter(CounterGroup::Auditors, counter).await {
+            Some(previous) => self.log.check_counters(&previous, previous_count).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Returns whether a majority has stored the first counter of the session, which the log then records.
+    async fn store_first_count(&self) -> io::Result<bool> {
+        let is_stored = self.store_count(self.log.get_write_count()).await?;
+        if is_stored {
+            let writer = self.log.clone();
+            spawn_blocking(move || writer.record_acknowledgement(CounterGroup::Auditors)).await??;
+        }
+        Ok(is_stored)
+    }
+
+    async fn refresh_counters(&self, mut has_first_count: bool) -> io::Result<()> {
+        while !has_first_count {
+            sleep(AUDITOR_RETRY_DELAY).await;
+            has_first_count = self.store_first_count().await?;
+        }
+        loop {
+            sleep(AUDITOR_REFRESH_INTERVAL).await;
+            self.store_count(self.log.get_write_count()).await?;
+        }
+    }
 }
 
 async fn report_heights(driver: &DriverHandle, query_id: u64, heights: Vec<(FirmId, u64)>) {

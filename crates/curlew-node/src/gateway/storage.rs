@@ -46,6 +46,13 @@ impl Storage {
         self.advices.verify_sessions(&sessions, counters)
     }
 
+    /// Whether too few auditors in `counters` can vouch for the advice log.
+    pub(super) fn needs_further_auditors(&self, counters: &StoredCounters) -> io::Result<bool> {
+        let sessions = self.index.scan_sessions(self.member, 0).collect::<Result<Vec<_>, _>>()?;
+        let group = curlew_ledger_client::CounterGroup::Auditors;
+        self.advices.may_lack_latest_counter(&sessions, counters, group)
+    }
+
     /// Waits until a store fails.
     pub(super) async fn supervise_stores(self) -> anyhow::Result<()> {
         self.maintenance_ended.notified().await;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use curlew_crypto::Secret;
 use curlew_gateway::AdviceGap;
 use curlew_indexer::index::SessionRow;
+use curlew_ledger_client::CounterGroup;
 use curlew_messages::advice_counter::SealedCounter;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
@@ -18,6 +19,14 @@ use super::{
     Coverage, LOSSLESS_SESSION_TABLE, NONCE_TABLE, StoredCounters, VerifiedSession, counter,
 };
 use crate::gateway::compat::advice_file;
+
+/// Returns the key of `group` in [`ACKNOWLEDGED_START_TABLE`].
+fn get_key(group: CounterGroup) -> &'static [u8] {
+    match group {
+        CounterGroup::LedgerNodes => &[],
+        CounterGroup::Auditors => &[1],
+    }
+}
 
 impl AdviceLog {
     /// Returns a random nonce for the next session, after recording it durably.
@@ -63,7 +72,8 @@ impl AdviceLog {
         );
         verified.map_or(Ok(()), |it| self.migrate_comparisons(it, sessions))?;
         let has_own_marks = !coverage.has_lost_file
-            && !self.may_lack_latest_counter(sessions, own_session.id.nonce, counters)?
+            && !self.may_lack_latest_counter(sessions, counters, CounterGroup::LedgerNodes)?
+            && !self.may_lack_latest_counter(sessions, counters, CounterGroup::Auditors)?
             && self.has_all_writes(
                 &own_sessions,
                 &[&counters.ledger_nodes[..], &counters.auditors].concat(),
@@ -140,36 +150,41 @@ impl AdviceLog {
         Ok(false)
     }
 
-    /// Whether the start before the one with `own_nonce` has crashed, and so many ledger nodes have lost the
-    /// counters that they acknowledged that none need have its latest one.
-    fn may_lack_latest_counter(
+    /// Whether the start before this process's has crashed, and so many nodes of `group` are absent from
+    /// `counters`, or have lost what they acknowledged, that none need have its latest counter.
+    pub(in crate::gateway) fn may_lack_latest_counter(
         &self,
         sessions: &[SessionRow],
-        own_nonce: Tag,
         counters: &StoredCounters,
+        group: CounterGroup,
     ) -> io::Result<bool> {
-        let Some(acknowledged) = self.store.get(ACKNOWLEDGED_START_TABLE, &[])? else {
+        let Some(acknowledged) = self.store.get(ACKNOWLEDGED_START_TABLE, get_key(group))? else {
             return Ok(false);
         };
-        let ids = sessions.iter().map(|it| it.id).filter(|id| {
-            ReplicaId::from_session(id.number) == self.replicas.own && id.nonce != own_nonce
-        });
+        let ids = sessions.iter().map(|it| it.id);
+        let own_ids = ids.filter(|id| ReplicaId::from_session(id.number) == self.replicas.own);
         let mut nonces =
-            Vec::from_iter(ids.map(|id| id.nonce).skip_while(|it| *acknowledged != it.0));
+            Vec::from_iter(own_ids.map(|id| id.nonce).skip_while(|it| *acknowledged != it.0));
+        let own_nonce = nonces.last().copied();
+        nonces.retain(|&it| Some(it) != own_nonce);
         nonces.dedup();
         let is_authentic = |&&counter: &&SealedCounter| {
             nonces.iter().any(|&it| counter::find_max_count(&*self.first_key, it, &[counter]) > 0)
         };
-        let authentic_count = counters.ledger_nodes.iter().filter(is_authentic).count();
-        Ok(authentic_count < counters.min_ledger_node_count
+        let (stored, min_count) = match group {
+            CounterGroup::LedgerNodes => (&counters.ledger_nodes, counters.min_ledger_node_count),
+            CounterGroup::Auditors => (&counters.auditors, counters.min_auditor_count),
+        };
+        Ok(stored.iter().filter(is_authentic).count() < min_count
             && self.store.get(CLOSED_START_TABLE, &[])?.as_deref()
                 != nonces.last().map(|it| &it.0[..]))
     }
 
-    /// Records that a quorum of ledger nodes has stored a counter of this session.
-    pub(in crate::gateway) fn record_acknowledgement(&self) -> io::Result<()> {
+    /// Records that a quorum of `group` has stored a counter of this session.
+    pub(in crate::gateway) fn record_acknowledgement(&self, group: CounterGroup) -> io::Result<()> {
         let _guard = self.insertion_lock.lock();
-        self.store.write([(ACKNOWLEDGED_START_TABLE, Vec::new(), self.get_nonce().0.to_vec())]);
+        let nonce = self.get_nonce().0.to_vec();
+        self.store.write([(ACKNOWLEDGED_START_TABLE, get_key(group).to_vec(), nonce)]);
         self.store.flush()
     }
 

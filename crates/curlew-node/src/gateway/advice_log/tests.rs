@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use curlew_crypto::SoftwareKeystore;
 use curlew_indexer::SessionId;
 use curlew_indexer::index::SessionRow;
+use curlew_ledger_client::CounterGroup;
 use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
@@ -424,7 +425,7 @@ fn revert_is_a_loss_although_every_counter_is_lost() {
         let mut fixture = Fixture::create();
         let outdated = fixture.start_log().unwrap().seal_counter(1);
         let log = fixture.start_log().unwrap();
-        log.record_acknowledgement().unwrap();
+        log.record_acknowledgement(CounterGroup::LedgerNodes).unwrap();
         let snapshot = fixture.read_files();
         assert_eq!(log.insert(1).unwrap(), First);
         drop(log);
@@ -444,9 +445,28 @@ fn lost_counters_are_no_loss_after_a_graceful_stop_or_while_each_quorum_has_one(
         let mut fixture = Fixture::create();
         fixture.counters.min_ledger_node_count = 3;
         let log = fixture.start_log().unwrap();
-        log.record_acknowledgement().unwrap();
+        log.record_acknowledgement(CounterGroup::LedgerNodes).unwrap();
         fixture.counters.ledger_nodes = vec![log.seal_counter(1); intact_count];
         fixture.counters.ledger_nodes.resize(7, SealedCounter([0; _]));
+        if is_closed {
+            log.close_session().unwrap();
+        }
+        drop(log);
+        assert_eq!(fixture.run_session([1]), [expected], "{intact_count} counters");
+    }
+}
+
+#[test]
+fn auditors_with_empty_disks_count_toward_no_majority() {
+    for (is_closed, intact_count, expected) in
+        [(true, 0, First), (false, 5, First), (false, 4, Unknown)]
+    {
+        let mut fixture = Fixture::create();
+        fixture.counters.min_auditor_count = 5;
+        let log = fixture.start_log().unwrap();
+        log.record_acknowledgement(CounterGroup::Auditors).unwrap();
+        fixture.counters.auditors = vec![log.seal_counter(1); intact_count];
+        fixture.counters.auditors.resize(6, SealedCounter([0; _]));
         if is_closed {
             log.close_session().unwrap();
         }
