@@ -15,6 +15,8 @@ use curlew_store::vault::HoldingsCheck;
 use crate::Auditor;
 
 const RETRY_INTERVAL_MS: u64 = 1000;
+/// How long a start waits for its connections to the other auditors. A peer dials again within 1 s.
+const CONNECTION_TIMEOUT_MS: u64 = 1500;
 
 /// The ledger's answer to the counter that the store was opened with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +85,8 @@ pub(crate) struct DiskReporter {
     nonce: u64,
     /// When to repeat the pending finding; `None` before it is first sent.
     retry_due_ms: Option<u64>,
+    /// The end of [`CONNECTION_TIMEOUT_MS`], from the first round of the process on.
+    connection_deadline_ms: Option<u64>,
     /// The finding that the ledger has recorded, until the store writer is told.
     pub(crate) recorded: Option<DiskFinding>,
     /// Whether the auditor has seen the block that records its start. The store can be ahead of any
@@ -98,6 +102,11 @@ impl DiskReporter {
     /// Whether the ledger has checked the counter that the store was opened with.
     pub(crate) fn is_checked(&self) -> bool {
         !matches!(self.pending, Some(DiskFinding::Start(_)))
+    }
+
+    /// Whether the store is empty, and the ledger has yet to check it.
+    pub(crate) fn is_new(&self) -> bool {
+        self.pending == Some(DiskFinding::Start(DiskCounter::default()))
     }
 
     pub(crate) fn may_acknowledge(&self) -> bool {
@@ -193,7 +202,25 @@ impl Auditor {
         self.disk.pending.get_or_insert(DiskFinding::Corruption(positions));
     }
 
+    /// Whether the report of the start must wait. Its record makes the auditor join jobs, at whose start both
+    /// ends report a missing connection as a broken link. A network without a transaction has no job.
+    fn is_starting(&mut self, now_ms: u64) -> bool {
+        let deadline_ms =
+            *self.disk.connection_deadline_ms.get_or_insert(now_ms + CONNECTION_TIMEOUT_MS);
+        if self.height == 0 {
+            // Without a block, the ledger ignores the report of a restart, and would record that of a joiner.
+            return !self.disk.is_new() || self.network.roster_id().version > 0;
+        }
+        let mut peers = self.network.auditors().filter(|&id| id != self.id);
+        self.next_position > 1
+            && now_ms < deadline_ms
+            && !peers.all(|id| self.maintenance.connected.contains(&id))
+    }
+
     pub(crate) fn send_disk_report(&mut self, now_ms: u64) {
+        if !self.disk.is_checked() && self.is_starting(now_ms) {
+            return;
+        }
         let DiskReporter {
             pending: Some(finding),
             nonce,

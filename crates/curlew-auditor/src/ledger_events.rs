@@ -1,5 +1,6 @@
 //! Applies certified events, from the block feed or relayed by a gateway, to the auditor's batches.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use curlew_beacon::BeaconKeyCertificate;
@@ -27,6 +28,7 @@ impl Auditor {
             self.batches.retain(|_, tracked| tracked.shares.is_some());
         }
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
+        self.next_position = header.next_position;
         self.is_suspended = header.suspended.contains(&self.id);
         if self.is_suspended {
             // It returns to the draw as soon as the ledger nodes see it caught up.
@@ -64,6 +66,9 @@ impl Auditor {
                     }
                 }
                 Event::Settled { batch } => self.settle_batch(*batch),
+                Event::Maintenance(event) => {
+                    event.get_reshared_range().inspect(|range| self.archive_decided_shares(range));
+                }
                 _ => {}
             }
         }
@@ -229,31 +234,50 @@ impl Auditor {
     /// Archives the shares of the transactions that the auditor saw accepted at the batch's closing,
     /// and whose verdicts it saw. The skip limit ensures that it holds no others.
     pub(crate) fn settle_batch(&mut self, batch: u64) {
-        if let Some(TrackedBatch {
-            shares: Some(mut shares),
-            is_closed,
-            is_recorded_as_lost,
-            missing,
-            verdicts,
-            ..
-        }) = self.batches.remove(&batch).map(|tracked| *tracked)
-        {
-            shares.retain(verdicts.indices());
-            let command = match is_closed && !shares.header.indices.is_empty() {
-                true => {
-                    let own_missing = missing.iter().filter(|(auditor, _)| *auditor == self.id);
-                    let held = own_missing.fold(shares.header.indices, |held, it| held - it.1);
-                    if !is_recorded_as_lost {
-                        let positions = held.iter().map(|index| batch + index as u64);
-                        self.disk.archived_shares +=
-                            ShareDigest::from_shares(positions, shares.header.height);
-                    }
-                    let record = shares.to_archive_record(missing, verdicts, is_recorded_as_lost);
-                    StoreCommand::Archive(record)
-                }
-                false => StoreCommand::Remove,
-            };
-            self.store_commands.push((batch, command));
+        let Some(tracked) = self.batches.remove(&batch).filter(|it| it.shares.is_some()) else {
+            return;
+        };
+        let record = self.create_archive_record(batch, &tracked);
+        self.store_commands
+            .push((batch, record.map_or(StoreCommand::Remove, StoreCommand::Archive)));
+    }
+
+    /// Archives the shares with a verdict of each stuck batch that overlaps `range`, so that a job can move them.
+    fn archive_decided_shares(&mut self, range: &Range<u64>) {
+        let overlapping = self.batches.range(..range.end).filter(|(_, tracked)| {
+            tracked.shares.is_some() && tracked.ordered_at.is_some_and(|(_, end)| range.start < end)
+        });
+        for batch in Vec::from_iter(overlapping.map(|(&batch, _)| batch)) {
+            if self.batches[&batch].get_undecided().is_empty() {
+                self.settle_batch(batch);
+                continue;
+            }
+            let mut tracked = self.batches.remove(&batch).expect("the batch was just found");
+            if let Some(record) = self.create_archive_record(batch, &tracked) {
+                self.store_commands.push((batch, StoreCommand::ArchivePart(record)));
+                let undecided = tracked.get_undecided();
+                tracked.shares.iter_mut().for_each(|shares| _ = shares.retain(undecided));
+                self.store_commands.extend(tracked.start_put(batch));
+            }
+            self.batches.insert(batch, tracked);
         }
+    }
+
+    /// Counts and encodes the shares of `batch` that have a verdict, if it is closed and has any.
+    fn create_archive_record(&mut self, batch: u64, tracked: &TrackedBatch) -> Option<Vec<u8>> {
+        let TrackedBatch { shares, is_closed, is_recorded_as_lost, missing, verdicts, .. } =
+            tracked;
+        let shares = shares.as_ref()?;
+        let decided = shares.header.indices & verdicts.indices();
+        if !is_closed || decided.is_empty() {
+            return None;
+        }
+        if !is_recorded_as_lost {
+            let own_missing = missing.iter().filter(|(auditor, _)| *auditor == self.id);
+            let held = own_missing.fold(decided, |held, it| held - it.1);
+            let positions = held.iter().map(|index| batch + index as u64);
+            self.disk.archived_shares += ShareDigest::from_shares(positions, shares.header.height);
+        }
+        Some(shares.to_archive_record(missing.clone(), *verdicts, *is_recorded_as_lost))
     }
 }

@@ -104,6 +104,8 @@ pub struct Auditor {
     holder_policy: HolderPolicyCache,
     /// The last block processed.
     height: u64,
+    /// The position that follows its transactions.
+    next_position: u64,
     is_suspended: bool,
     /// Since when only a suspension can have kept the auditor from taking shares.
     healthy_since_ms: Option<u64>,
@@ -148,6 +150,7 @@ impl Auditor {
             keystore,
             holder_policy: HolderPolicyCache::default(),
             height: 0,
+            next_position: 1,
             is_suspended: false,
             healthy_since_ms: None,
             early_deals: BTreeMap::new(),

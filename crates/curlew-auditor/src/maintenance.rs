@@ -97,7 +97,7 @@ pub(crate) struct MaintenanceLink {
     pub(crate) staged_jobs: Vec<JobId>,
     duplication_requests: Vec<AuditorId>,
     disconnected: BTreeSet<AuditorId>,
-    connected: BTreeSet<AuditorId>,
+    pub(crate) connected: BTreeSet<AuditorId>,
     tunnel_peers: BTreeSet<AuditorId>,
 }
 

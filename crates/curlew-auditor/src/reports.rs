@@ -22,7 +22,9 @@ impl Auditor {
             // With aligned clocks, one wake-up of a ledger node serves many auditors.
             let interval_ms = get_heartbeat_interval_ms(&self.network);
             self.timers.set(Timer::Heartbeat, (now_ms + 1).next_multiple_of(interval_ms));
-            if self.is_disk_stalled(now_ms) {
+            // A heartbeat starts the drain that waits for a joiner, which joins no job before its record.
+            let is_joining = self.is_suspended && self.next_position > 1 && self.disk.is_new();
+            if is_joining || self.is_disk_stalled(now_ms) {
                 return;
             }
             let delays = self.delay_meter.take_delays(now_ms);

@@ -202,14 +202,14 @@ impl ShareSet {
 
     /// Encodes all that the auditor needs to answer and vote after a restart.
     pub(crate) fn to_open_record(&self) -> Vec<u8> {
-        let mut bytes = self.encode_holdings(Holding::write);
+        let mut bytes = self.encode_holdings(self.header.indices, Holding::write);
         if !self.verdict_votes.indices.is_empty() {
             bytes = codec::append(&self.verdict_votes, bytes);
         }
-        self.create_record(&bytes).to_stored()
+        self.create_record(self.header.indices, &bytes).to_stored()
     }
 
-    /// Encodes what the auditor keeps after the verdicts.
+    /// Encodes what the auditor keeps of the transactions with `verdicts`.
     pub(crate) fn to_archive_record(
         &self,
         missing: Vec<(AuditorId, IndexSet)>,
@@ -217,22 +217,33 @@ impl ShareSet {
         is_recorded_as_lost: bool,
     ) -> Vec<u8> {
         let is_failure = |&index: &usize| verdicts.get(index) != Some(Outcome::PASS);
-        let failures = verdicts.select(self.header.indices.iter().filter(is_failure).collect());
-        let bytes = self.encode_holdings(Holding::write_retained);
-        StoredShares { missing, failures, is_recorded_as_lost, ..self.create_record(&bytes) }
-            .to_stored()
+        let indices = self.header.indices & verdicts.indices();
+        let failures = verdicts.select(indices.iter().filter(is_failure).collect());
+        let bytes = self.encode_holdings(indices, Holding::write_retained);
+        StoredShares {
+            missing,
+            failures,
+            is_recorded_as_lost,
+            ..self.create_record(indices, &bytes)
+        }
+        .to_stored()
     }
 
-    fn encode_holdings(&self, write_holding: impl Fn(&Holding, &mut Vec<u8>)) -> Vec<u8> {
+    fn encode_holdings(
+        &self,
+        indices: IndexSet,
+        write_holding: impl Fn(&Holding, &mut Vec<u8>),
+    ) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.shares.len() * 1024);
-        self.shares.iter().for_each(|share| write_holding(&share.holding, &mut bytes));
+        self.select(indices).for_each(|share| write_holding(&share.holding, &mut bytes));
         bytes
     }
 
-    /// Returns the record with the encoded `shares`, without the fields of an archived batch.
-    fn create_record<'a>(&self, shares: &'a [u8]) -> StoredShares<'a> {
-        let transactions = self.shares.iter().map(|share| (share.terms, share.committee)).collect();
-        let (header, (missing, failures, is_recorded_as_lost)) = (self.header, Default::default());
+    /// Returns the record with the encoded `shares` at `indices`, without the fields of an archived batch.
+    fn create_record<'a>(&self, indices: IndexSet, shares: &'a [u8]) -> StoredShares<'a> {
+        let transactions = self.select(indices).map(|it| (it.terms, it.committee)).collect();
+        let header = ShareSetHeader { indices, ..self.header };
+        let (missing, failures, is_recorded_as_lost) = Default::default();
         StoredShares { header, transactions, missing, failures, shares, is_recorded_as_lost }
     }
 

@@ -5,6 +5,7 @@
 //! - a batch is reported as stored after the commit that covers it;
 //! - a job gets the disk counter after a commit has advanced it past the job's staged rows.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -26,6 +27,8 @@ pub enum StoreCommand {
     Put(Vec<u8>),
     /// Replaces the open record with a permanent one.
     Archive(Vec<u8>),
+    /// Durably archives some of the shares, so that the next [`Self::Put`] can omit them.
+    ArchivePart(Vec<u8>),
     /// Erases the open record.
     Remove,
 }
@@ -81,8 +84,12 @@ impl Auditor {
         // The intake log and the vault can be of different times, and the ledger may refuse the pair. An archive
         // would then move shares from the current one to the old one, and an event would make an old vault look current.
         let may_update_vault = self.disk.is_checked();
-        let is_due = |(_, command): &mut (u64, StoreCommand)| {
-            may_update_vault || !matches!(command, StoreCommand::Archive(_))
+        let mut delayed_batches = BTreeSet::new();
+        let is_due = |(batch, command): &mut (u64, StoreCommand)| {
+            let is_archive =
+                matches!(command, StoreCommand::Archive(_) | StoreCommand::ArchivePart(_));
+            delayed_batches.extend((is_archive && !may_update_vault).then_some(*batch));
+            !delayed_batches.contains(batch)
         };
         let commands = Vec::from_iter(self.store_commands.extract_if(.., is_due));
         self.commit_timer.pending_put_count +=
@@ -172,6 +179,7 @@ impl<S: Store> StoreWriter<S> {
                     self.stored_batches.push(batch);
                 }
                 StoreCommand::Archive(record) => self.store.archive_batch(batch, &record)?,
+                StoreCommand::ArchivePart(record) => self.store.archive_part(batch, &record)?,
                 StoreCommand::Remove => self.store.remove_batch(batch)?,
             }
         }

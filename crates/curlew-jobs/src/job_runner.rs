@@ -56,6 +56,8 @@ pub struct JobRunner {
     /// The other auditors that have a connection to this one.
     connected: BTreeSet<AuditorId>,
     tunnel_peers: BTreeSet<AuditorId>,
+    /// Whether the latest report of missing connections had any.
+    has_reported_peers: bool,
     has_new_input: bool,
     request_due_ms: u64,
     policy_wait_timer: WaitTimer,
@@ -140,6 +142,7 @@ impl JobRunner {
             last_job: JobId(0),
             connected: BTreeSet::new(),
             tunnel_peers: BTreeSet::new(),
+            has_reported_peers: false,
             has_new_input: false,
             request_due_ms: 0,
             policy_wait_timer: WaitTimer::default(),
@@ -370,11 +373,11 @@ impl JobRunner {
     }
 
     /// Submits the missing connections ahead of the first post of `job`, whose plan then avoids those
-    /// without a tunnel.
-    fn report_unreachable_peers(&self, job: JobId) {
+    /// without a tunnel. An empty report withdraws the previous one.
+    fn report_unreachable_peers(&mut self, job: JobId) {
         let is_unreachable = |id: &AuditorId| *id != self.auditor && !self.connected.contains(id);
         let peers = Vec::from_iter(self.network.auditors().filter(is_unreachable));
-        if !peers.is_empty() {
+        if std::mem::replace(&mut self.has_reported_peers, !peers.is_empty()) || !peers.is_empty() {
             let (relayed, unreachable) =
                 peers.iter().partition(|id| self.tunnel_peers.contains(id));
             self.create_job(job).submit_post(PostBody::UnreachablePeers { unreachable, relayed });

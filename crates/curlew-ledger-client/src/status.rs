@@ -52,9 +52,10 @@ async fn select_status(
             senders_by_digest.entry(Digest::compute("ledger/status", &frame)).or_default();
         senders.insert(node);
         if senders.len() > faulty_count
-            && let Ok(Message::Status(status)) = codec::decode(&frame)
+            && let Ok(Message::Status(mut status)) = codec::decode(&frame)
             && status.height >= min_height
         {
+            status.unpack_stranded_positions();
             return Some((node, status));
         }
     }

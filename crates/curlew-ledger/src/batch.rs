@@ -63,6 +63,9 @@ pub(crate) struct OpenBatch {
     /// Those of `witnesses` that may send vote receipts, and have not sealed them.
     #[serde(with = "curlew_messages::codec::since_v4")]
     pub(crate) vote_witnesses: Vec<FirmId>,
+    /// The transactions that the holders have archived, which only a job causes before the settlement.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(crate) archived: IndexSet,
 }
 
 /// What the end of a batch's acknowledgements shows.
@@ -107,6 +110,7 @@ impl OpenBatch {
             has_new_vote: false,
             reported_receipts: BTreeMap::new(),
             vote_witnesses: Vec::new(),
+            archived: IndexSet::default(),
         }
     }
 
@@ -171,9 +175,9 @@ impl OpenBatch {
         !indices.is_empty()
     }
 
-    /// Returns the transactions that are not refused, and whose shares `auditor` must have.
+    /// Returns the transactions that are not refused, and whose shares `auditor` must have in its intake log.
     pub(crate) fn get_held(&self, auditor: AuditorId) -> IndexSet {
-        let held = self.verifications.get_held(auditor);
+        let held = self.verifications.get_held(auditor) - self.archived;
         if self.is_closed { held & self.verifications.get_accepted() } else { held }
     }
 
@@ -259,6 +263,11 @@ impl OpenBatch {
 
     pub(crate) fn is_settled(&self) -> bool {
         self.is_closed && self.get_undecided().is_empty()
+    }
+
+    /// Returns the number of accepted transactions without a verdict, once the batch is closed and has a verdict.
+    pub(crate) fn count_undecided(&self) -> Option<usize> {
+        (self.is_closed && !self.verdicts.indices().is_empty()).then(|| self.get_undecided().len())
     }
 
     fn get_undecided(&self) -> IndexSet {

@@ -68,6 +68,7 @@ impl Ledger {
         let mut maintenance_events = self.execute_maintenance(entries, events);
         let is_report_due = !maintenance_events.is_empty();
         self.state.suspensions.advance_version_1(&self.network, self.state.now, is_report_due);
+        self.state.archive_decided_shares(&maintenance_events);
         let settlements = self.state.apply_write_offs(&self.network, &maintenance_events);
         maintenance_events.extend(self.state.update_holdings(&self.network, &maintenance_events));
         events.extend(

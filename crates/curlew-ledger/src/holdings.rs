@@ -14,6 +14,7 @@ use curlew_messages::maintenance::{
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+use crate::batch::OpenBatch;
 use crate::parallel::map_items;
 
 /// The most unsettled batches that an event lists for one auditor. The loss of a later one shows in
@@ -33,7 +34,18 @@ pub(crate) struct ShareCounts {
 }
 
 impl ShareCounts {
-    pub(crate) fn add_shares(&mut self, auditor: AuditorId, shares: ShareDigest) {
+    /// Counts the shares of the `batch` at `first_position` that have a verdict and are not archived yet.
+    pub(crate) fn add_decided_shares(&mut self, first_position: u64, batch: &OpenBatch) {
+        let positions = first_position..first_position + batch.size as u64;
+        let generation = batch.ordered_at.height;
+        let shares = Vec::from_iter(positions.map(|it| ShareDigest::from_share(it, generation)));
+        for &(holder, _) in &batch.verifications.assignment.holders {
+            let decided = batch.get_held(holder) & batch.verdicts.indices();
+            self.add_shares(holder, decided.iter().map(|it| shares[it]).sum());
+        }
+    }
+
+    fn add_shares(&mut self, auditor: AuditorId, shares: ShareDigest) {
         *self.get_digest(auditor) += shares;
         self.has_increased |= shares.share_count > 0;
     }

@@ -1,7 +1,7 @@
 //! Ends the batches whose accepted transactions all have a verdict or are written off.
 
 use curlew_messages::block::Event;
-use curlew_messages::maintenance::{MAX_WRITE_OFF_COUNT, MaintenanceEvent, ShareDigest};
+use curlew_messages::maintenance::{MAX_WRITE_OFF_COUNT, MaintenanceEvent};
 use curlew_messages::{IndexSet, Network};
 
 use crate::State;
@@ -14,6 +14,7 @@ impl State {
                 positions: first_position..first_position + batch.size as u64,
                 ordered_at: batch.ordered_at,
                 has_missing_seat: batch.has_missing_seat(),
+                undecided_count: batch.count_undecided(),
             }));
         let undecided = (unsettled.iter().zip(self.batches.values()))
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
@@ -42,19 +43,24 @@ impl State {
     pub(crate) fn settle_batch(&mut self, network: &Network, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
         if network.protocol().tracks_holdings {
-            let positions = first_position..first_position + batch.size as u64;
-            let generation = batch.ordered_at.height;
-            let shares =
-                Vec::from_iter(positions.map(|it| ShareDigest::from_share(it, generation)));
-            for &(holder, _) in &batch.verifications.assignment.holders {
-                let archived = batch.get_held(holder) & batch.verdicts.indices();
-                self.share_counts.add_shares(holder, archived.iter().map(|it| shares[it]).sum());
-            }
+            self.share_counts.add_decided_shares(first_position, batch);
         }
         let (size, verdicts) = (batch.size, batch.verdicts);
         self.batches.remove(&first_position);
         self.count_batch(first_position, size, verdicts);
         Some(Event::Settled { batch: first_position })
+    }
+
+    /// Counts the shares that holders archive because a job among `maintenance_events` starts on their batch.
+    pub(crate) fn archive_decided_shares(&mut self, maintenance_events: &[MaintenanceEvent]) {
+        for range in maintenance_events.iter().filter_map(MaintenanceEvent::get_reshared_range) {
+            for (&first_position, batch) in self.batches.range_mut(..range.end) {
+                if range.start < first_position + batch.size as u64 {
+                    self.share_counts.add_decided_shares(first_position, batch);
+                    batch.archived = batch.verdicts.indices();
+                }
+            }
+        }
     }
 
     /// Applies the write-offs among `maintenance_events` to the unsettled batches, and returns the events.

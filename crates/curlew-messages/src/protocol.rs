@@ -151,6 +151,8 @@ define_protocol_config! {
     late_refresh_period_ms: u64 = 24 * 3_600_000;
     /// Firms approve motions and policies with `ApprovalRequest` entries, which get receipts.
     has_approval_requests: bool = false, V3 => true;
+    /// A request repeats a decided re-audit without a range only under the same window.
+    compares_reaudit_windows: bool = false, V5 => true;
 
     // Auditors and firms.
 
@@ -168,6 +170,14 @@ define_protocol_config! {
     refuses_old_disks: bool = false, V4 => true;
     /// It is also refused unless its auditor finds the disk with its latest shares overwritten.
     refuses_disk_copies: bool = false, V5 => true;
+    /// Campaigns move the decided transactions of a stuck batch, which its holders then archive.
+    moves_rows_of_stuck_batches: bool = false, V5 => true;
+    /// A stranded row can be written off, and a loss leaves the record once its stranded rows are gone.
+    resolves_stranded_rows: bool = false, V5 => true;
+    /// An auditor's start ends the reports of its broken links.
+    forgets_links_at_restart: bool = false, V5 => true;
+    /// An evicted auditor that takes part in a retry as a holder gets a new seat only if it cannot be spared.
+    denies_seats_to_evicted: bool = false, V5 => true;
     /// The ledger counts each auditor's shares, and tracks the positions that have no row.
     tracks_holdings: bool = false, V3 => true;
     /// A drained leaver retires only on its own report that it holds no needed row.

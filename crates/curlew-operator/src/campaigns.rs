@@ -83,7 +83,8 @@ pub fn describe_retirement(
         }
         RetirementWait::LostDisk => format!(
             "{name} has started without its disk, which may have shares of transactions that \
-             cannot move; return that disk to it, or if it is gone, run {remedy}"
+             cannot move; return that disk to it, or if it is gone, write off the lost positions \
+             that `curlew status` lists, or run {remedy}"
         ),
         RetirementWait::Report => format!(
             "{name} has not reported that its vault is empty; start it, or if its disk is gone, \

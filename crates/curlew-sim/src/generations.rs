@@ -64,11 +64,14 @@ fn find_secret(shares: &BTreeMap<Seat, Vec<Extension>>) -> Option<Vec<Extension>
 }
 
 impl Simulation {
-    /// Returns the latest generation of each settled transaction and each stored row of totals.
+    /// Returns the latest generation of each stored row of totals, and of each transaction that can have a row.
+    /// In a stuck batch, those are the ones with a verdict.
     pub(crate) fn list_generations(&self) -> impl Iterator<Item = (u64, Generation)> {
-        let settled = self.truth.batches.iter().filter(|(_, truth)| truth.is_settled);
-        let transactions = settled.flat_map(|(&first, truth)| {
-            truth.get_accepted().iter().map(move |index| first + index as u64)
+        let closed = self.truth.batches.iter().filter(|(_, truth)| truth.is_closed);
+        let transactions = closed.flat_map(|(&first, truth)| {
+            let indices =
+                if truth.is_settled { truth.get_accepted() } else { truth.verdicts.indices() };
+            indices.iter().map(move |index| first + index as u64)
         });
         let totals = self.generations.moved.range(TOTALS_START..).map(|(&position, _)| position);
         transactions.chain(totals).filter_map(|it| Some((it, self.find_generation(it)?)))

@@ -98,10 +98,10 @@ impl Simulation {
     pub fn list_storing_auditors(&self, batch: u64, index: usize) -> Vec<AuditorId> {
         let accepted_root = self.truth.batches[&batch].acceptance.map(|it| it.proof_root);
         let holds_share = |id: &AuditorId| {
-            let stored = self.auditors[usize::from(id.0)].disk().get_shares(batch);
+            let stored = self.auditors[usize::from(id.0)].disk().get_header(batch);
             stored.is_some_and(|stored| {
-                stored.header.indices.contains(index)
-                    && accepted_root.is_none_or(|root| root == stored.header.proof_root)
+                stored.indices.contains(index)
+                    && accepted_root.is_none_or(|root| root == stored.proof_root)
             })
         };
         self.truth.batches[&batch].list_holders(index).into_iter().filter(holds_share).collect()
@@ -217,9 +217,8 @@ impl Simulation {
         for (batch, accepted) in batches {
             accepted.iter().for_each(|index| self.check_durability(batch, index));
             for auditor in self.network().auditors() {
-                let stored = self.auditors[usize::from(auditor.0)].disk().get_shares(batch);
-                let refused =
-                    stored.map(|stored| stored.header.indices - accepted).unwrap_or_default();
+                let stored = self.auditors[usize::from(auditor.0)].disk().get_header(batch);
+                let refused = stored.map(|stored| stored.indices - accepted).unwrap_or_default();
                 if !refused.is_empty() && self.is_honest(auditor) {
                     let description =
                         format!("{auditor:?} keeps refused {refused:?} of batch {batch}");

@@ -46,7 +46,7 @@ impl Simulation {
     }
 
     /// Starts the step of the first rolling upgrade that the latest block allows, if one is left.
-    pub(crate) fn advance_upgrade(&mut self) {
+    pub fn advance_upgrade(&mut self) {
         let network = self.network().clone();
         let version = network.genesis().version as u8 + 1;
         let versions = network.versions();

@@ -10,7 +10,7 @@ use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::DiskCounter;
 use curlew_store::vault::{MemoryVault, Vault};
-use curlew_store::{Corruption, Counter, Store, StoredShares};
+use curlew_store::{Corruption, Counter, ShareSetHeader, Store, StoredShares};
 use rand::Rng;
 
 /// The durable records, by batch.
@@ -18,6 +18,8 @@ use rand::Rng;
 pub(crate) struct Disk {
     pub open: BTreeMap<u64, Bytes>,
     pub archive: BTreeMap<u64, Bytes>,
+    /// The records that were archived while their batch stayed open.
+    parts: BTreeMap<u64, Vec<Bytes>>,
     counter_item: Option<Vec<u8>>,
     /// Covers the corrupt rows, until the ledger has recorded them.
     pub corruption: Option<Range<u64>>,
@@ -30,9 +32,13 @@ enum Write {
 }
 
 impl Disk {
-    pub fn get_shares(&self, batch: u64) -> Option<StoredShares<'_>> {
-        let record = self.open.get(&batch).or(self.archive.get(&batch))?;
-        Some(StoredShares::from_stored(record).expect("the auditor encoded the record"))
+    /// Returns the header of the record of `batch`, with the indices of its archived parts too.
+    pub fn get_header(&self, batch: u64) -> Option<ShareSetHeader> {
+        let record = self.open.get(&batch).or(self.archive.get(&batch));
+        let records = record.into_iter().chain(self.parts.get(&batch).into_iter().flatten());
+        records
+            .map(|it| StoredShares::from_stored(it).expect("the auditor encoded the record").header)
+            .reduce(|all, it| ShareSetHeader { indices: all.indices | it.indices, ..all })
     }
 
     fn apply_write(&mut self, write: Write) {
@@ -87,6 +93,11 @@ impl SimulatedStore {
         self.unsynced_writes.is_empty()
     }
 
+    fn insert_rows(&mut self, batch: u64, record: &[u8]) -> io::Result<()> {
+        self.unchecked_archives.push((batch, Bytes::copy_from_slice(record)));
+        self.vault.insert_batch(batch, record)
+    }
+
     fn sync_writes(&mut self) {
         self.unsynced_writes.drain(..).for_each(|write| self.disk.apply_write(write));
     }
@@ -100,11 +111,13 @@ impl Store for SimulatedStore {
     }
 
     fn archive_batch(&mut self, batch: u64, record: &[u8]) -> io::Result<()> {
-        let record = Bytes::copy_from_slice(record);
-        self.vault.insert_batch(batch, &record)?;
-        self.unchecked_archives.push((batch, record.clone()));
-        self.unsynced_writes.push(Write::Archive(batch, record));
-        Ok(())
+        self.unsynced_writes.push(Write::Archive(batch, Bytes::copy_from_slice(record)));
+        self.insert_rows(batch, record)
+    }
+
+    fn archive_part(&mut self, batch: u64, record: &[u8]) -> io::Result<()> {
+        self.disk.parts.entry(batch).or_default().push(Bytes::copy_from_slice(record));
+        self.insert_rows(batch, record)
     }
 
     fn remove_batch(&mut self, batch: u64) -> io::Result<()> {

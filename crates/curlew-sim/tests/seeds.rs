@@ -201,9 +201,7 @@ fn payment_refused_by_a_lagging_replica_as_ineligible_is_never_accepted() {
     }
 }
 
-/// Known issue K18. A change of the protocol can redraw this run, so it still needs a scripted scenario.
 #[test]
-#[should_panic(expected = "without a fault or a liar")]
-fn known_issue_plan_omits_no_holder_without_a_fault_or_a_liar() {
+fn plan_omits_no_holder_without_a_fault_or_a_liar() {
     assert_eq!(curlew_sim::run_upgraded_seed(1001978).violations, []);
 }

@@ -18,6 +18,9 @@ pub trait Store {
     /// closes the open record of `batch`.
     fn archive_batch(&mut self, batch: u64, record: &[u8]) -> io::Result<()>;
 
+    /// Durably inserts the rows of the archive `record` into the vault. The record of `batch` stays open.
+    fn archive_part(&mut self, batch: u64, record: &[u8]) -> io::Result<()>;
+
     /// Discards the open record of `batch`.
     fn remove_batch(&mut self, batch: u64) -> io::Result<()>;
 
@@ -54,6 +57,11 @@ impl Store for ShareStore {
     fn archive_batch(&mut self, batch: u64, record: &[u8]) -> io::Result<()> {
         self.vault().insert_batch(batch, record)?;
         self.archive(batch).map_err(io::Error::other)
+    }
+
+    fn archive_part(&mut self, batch: u64, record: &[u8]) -> io::Result<()> {
+        self.vault().insert_batch(batch, record)?;
+        self.vault().sync_rows().map_err(io::Error::other)
     }
 
     fn remove_batch(&mut self, batch: u64) -> io::Result<()> {

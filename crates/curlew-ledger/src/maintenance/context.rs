@@ -21,12 +21,14 @@ use crate::result_budget::{MAX_BYTES_AFTER_STEP, MAX_BYTES_BEFORE_STEP};
 /// A batch that is unsettled for this long no longer holds up the positions after it.
 const STUCK_BATCH_AGE_MS: u64 = 30_000;
 
-/// A batch that is not settled, so that its holders have no rows for it yet.
+/// A batch that is not settled, so that its holders have rows for it only if a job has started on it.
 pub(crate) struct UnsettledBatch {
     pub(crate) positions: Range<u64>,
     pub(crate) ordered_at: Instant,
     /// Whether an accepted transaction has only 6 acknowledgements.
     pub(crate) has_missing_seat: bool,
+    /// Once the batch is closed and has a verdict, its accepted transactions without a verdict.
+    pub(crate) undecided_count: Option<usize>,
 }
 
 /// An accepted transaction of a stuck batch that has no verdict.
@@ -108,6 +110,19 @@ impl MainPath<'_> {
             rule_version.policy == current
                 || (first_version..current.version).contains(&rule_version.policy.version)
         })
+    }
+
+    /// Returns the transactions without a verdict in the batches that overlap `range`, or `None` if no job
+    /// may move their other transactions yet.
+    pub(crate) fn count_undecided(&self, range: &Range<u64>) -> Option<usize> {
+        let may_move = |batch: &UnsettledBatch| {
+            self.network.protocol().moves_rows_of_stuck_batches && batch.is_stuck(self.now)
+        };
+        let batches = self.unsettled.iter();
+        batches
+            .filter(|it| it.positions.start < range.end && range.start < it.positions.end)
+            .map(|batch| batch.undecided_count.filter(|_| may_move(batch)))
+            .sum()
     }
 
     /// The position below which every batch is settled.

@@ -188,6 +188,9 @@ impl Disks {
             | DiskFinding::AcceptedStart(mut counter)
             | DiskFinding::StartAfter { mut counter, .. } => {
                 context.jobs.record_restart(auditor);
+                if context.network.protocol().forgets_links_at_restart {
+                    context.fault_table.links.record_restart(auditor);
+                }
                 if needs_repair {
                     resharing.record_disk_loss(context, auditor);
                     state.was_empty =

@@ -79,6 +79,10 @@ impl Jobs {
         self.restarts.extend(self.locks.keys().map(|&job| (job, auditor)));
     }
 
+    pub(super) fn is_running(&self, job: JobId) -> bool {
+        self.locks.contains_key(&job)
+    }
+
     pub(super) fn has_left(&self, job: JobId, auditor: AuditorId) -> bool {
         self.restarts.contains(&(job, auditor))
     }

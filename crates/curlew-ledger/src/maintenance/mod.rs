@@ -209,7 +209,7 @@ impl Maintenance {
             }
             let has_lost_rows = !services.write_offs.blockage.lost.is_empty();
             if services.disks.record_late_losses(context, &mut services.resharing, has_lost_rows) {
-                services.write_offs.discard_census(context);
+                services.write_offs.record_returned_shares(context);
                 services.reaudits.record_returned_shares();
             }
             for approval in entries.approvals {
@@ -314,6 +314,7 @@ impl Maintenance {
             decisions: motions.decisions.iter().cloned().collect(),
             checkpoints: self.services.checkpoints.get_status(&self.services.days),
             blockage: self.services.write_offs.blockage.clone(),
+            stranded_positions: self.services.write_offs.get_stranded_positions().clone(),
             days: self.services.days.get_status(main_path),
             reaudits: self.services.reaudits.list_statuses(),
             daily_limit_delay_ms,

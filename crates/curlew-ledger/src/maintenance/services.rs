@@ -61,7 +61,13 @@ impl Services {
                 self.membership.apply_vault_report(context, job, auditor, report);
             }
             PostBody::UnreachablePeers { unreachable, relayed } => {
-                let peers = [unreachable, relayed];
+                let mut peers = [unreachable, relayed];
+                if context.network.protocol().forgets_links_at_restart {
+                    // The post of an ended job can also be from before a restart.
+                    let is_current =
+                        |&id: &_| context.jobs.is_running(job) && !context.jobs.has_left(job, id);
+                    peers.iter_mut().for_each(|ids| ids.retain(is_current));
+                }
                 context.fault_table.links.record_report(context.main_path, job, auditor, peers);
             }
         }
@@ -167,6 +173,7 @@ impl Services {
         }
         if !self.days.is_replaying_version_1 {
             self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
+            self.write_offs.confirm_stranded_rows(context, &self.resharing);
         }
         match &mut self.stuck_checkpoint {
             Some(checkpoint) => checkpoint.repair.start_jobs(context, &mut self.resharing, true),

@@ -276,7 +276,8 @@ impl<H: Host> Server<H> {
         let host = self.host.clone();
         match request {
             Message::GetStatus => {
-                host.send_frame(peer, Message::Status(Box::new(host.get_status())).to_frame());
+                let status = host.get_status().pack_stranded_positions();
+                host.send_frame(peer, Message::Status(Box::new(status)).to_frame());
             }
             Message::GetVersions { request_id }
                 if matches!(peer.to_identity(), NodeId::Operator(_)) =>

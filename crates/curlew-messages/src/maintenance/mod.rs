@@ -151,6 +151,15 @@ pub enum MaintenanceEvent {
 }
 
 impl MaintenanceEvent {
+    /// Returns the positions of the resharing job that the event starts. The holders of an unsettled batch
+    /// there archive those of its transactions that have a verdict.
+    pub fn get_reshared_range(&self) -> Option<&Range<u64>> {
+        match self {
+            Self::Reshare(_, reshare::ReshareEvent::Started(start)) => Some(&start.range),
+            _ => None,
+        }
+    }
+
     /// The auditor whose earlier shares at some positions count as gone from this event on.
     pub fn get_loss(&self) -> Option<(AuditorId, Range<u64>)> {
         match self {
@@ -215,6 +224,9 @@ pub struct Status {
     pub checkpoints: CheckpointStatus,
     /// The transactions that hold them back.
     pub blockage: Blockage,
+    /// The transactions that can be written off, and that no checkpoint needs.
+    #[serde(skip)]
+    pub stranded_positions: std::collections::BTreeSet<u64>,
     /// The phases of settlement dates.
     pub days: DaysStatus,
     /// The latest re-audits, oldest first.
@@ -245,4 +257,21 @@ pub struct UnrecordedPart {
     pub last_version: u64,
     /// The height of that event.
     pub height: u64,
+}
+
+impl Status {
+    /// Moves `stranded_positions` to `blockage.lost` for a message, whose format has no such field.
+    pub fn pack_stranded_positions(mut self) -> Self {
+        let positions = std::mem::take(&mut self.stranded_positions);
+        self.blockage.lost.extend(positions.into_iter().filter(|_| !self.blockage.are_totals_lost));
+        self
+    }
+
+    /// Reverses [`Self::pack_stranded_positions`]. A checkpoint needs a folded flow only if the totals are lost.
+    pub fn unpack_stranded_positions(&mut self) {
+        let Blockage { lost, are_totals_lost, .. } = &mut self.blockage;
+        let is_folded =
+            |it: &u64| (1..self.checkpoints.end_position).contains(it) && !*are_totals_lost;
+        self.stranded_positions = lost.extract_if(.., is_folded).collect();
+    }
 }

@@ -106,6 +106,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "open_dates": format_dates(&checkpoints.open_dates),
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },
+        "stranded_positions": status.stranded_positions,
         "job_faults": describe_job_faults(network, &status, &unavailable),
         "removals": Vec::from_iter(status.leavers.iter().map(|&it| describe_retirement(network, it))),
         "campaigns": summarize_campaigns(&status, network),

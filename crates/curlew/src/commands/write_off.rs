@@ -34,12 +34,13 @@ pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyh
         "position count is {count}, expected at most {MAX_WRITE_OFF_COUNT}"
     );
     let mut operators = arguments.operators.connect_operators().await?;
-    let Status { blockage: Blockage { lost, .. }, checkpoints, .. } =
+    let Status { blockage: Blockage { mut lost, .. }, checkpoints, stranded_positions, .. } =
         operators.get_status().await?;
+    lost.extend(stranded_positions);
     let create_error = |position: u64| {
         anyhow!(
             "position {position} is not lost, or is already written off; `curlew status` lists the \
-             positions that hold back checkpoints"
+             lost positions"
         )
     };
     let has_totals = positions.remove(&Blockage::TOTALS_POSITION);

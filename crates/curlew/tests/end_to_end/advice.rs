@@ -186,6 +186,29 @@ fn advice_with_another_payment_id_is_a_mismatch() {
     }
 }
 
+/// The gateway cannot tell its crash from a revert across an outage in which only those auditors had its counter.
+#[test]
+fn crashed_gateway_trusts_no_majority_of_auditors_with_empty_disks() {
+    let cluster = TestCluster::start(1);
+    let rows = ["a", "b"].map(|id| format!("{id},m01,m02,D1,C1,5.00,EUR,2027-01-08"));
+    let advices = rows.map(|row| {
+        cluster.write_payments("p.csv", &[&row]);
+        cluster.run_command("submit p.csv --wait").expect_success();
+        cluster.run_command("advice create p.csv").expect_json()
+    });
+    run_advice_verify(&cluster, &advices[0]).expect_success();
+    let get_node = |name| cluster.open_cluster().get_node(name).unwrap().clone();
+    get_node("m02").pid_file().send_signal(rustix::process::Signal::KILL).unwrap();
+    let auditors = "f01-a1 f02-a1 f03-a1 f04-a1";
+    cluster.run_command(&format!("cluster stop m02 {auditors}")).expect_success();
+    for name in auditors.split(' ') {
+        std::fs::remove_dir_all(get_node(name).data_directory()).unwrap();
+    }
+    cluster.run_command(&format!("cluster start {auditors} --disk-lost")).expect_success();
+    cluster.run_command("cluster start m02").expect_success();
+    run_advice_verify(&cluster, &advices[1]).expect_error(&["restore-advices"]);
+}
+
 #[test]
 fn retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors() {
     for receivers in ["m02", "m02 m02-g2 m02-g3"] {

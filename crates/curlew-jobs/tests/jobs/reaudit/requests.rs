@@ -1,13 +1,14 @@
 //! Verdicts in an honest network, and the requests that the ledger refuses.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::Recording;
-use curlew_messages::maintenance::{Approval, Setting};
+use curlew_messages::maintenance::{Approval, ApprovalRequest, Intent, Proposal, Setting};
 use curlew_rules::{BalanceStatement, MemberId};
 
 use super::*;
@@ -53,6 +54,40 @@ fn request_without_a_range_covers_only_the_window() {
         assert_eq!(simulation.get_status().reaudits[0].requested, [expected]);
         assert_motion_changes_nothing(&mut simulation, &create_motion(ALL_POSITIONS));
     }
+}
+
+#[test]
+fn request_without_a_range_covers_what_a_wider_window_adds() {
+    let mut simulation = start_with_payments(Config::new(3, 8), 5);
+    for _ in 0..2 {
+        simulation.run_for(40_000);
+        simulation.submit_payments(MemberId(1), 5, 3);
+    }
+    simulation.run_for(5000);
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    let motion = Motion::Reaudit(Request { rule_version, range: ALL_POSITIONS });
+    // The command of a single firm supersedes no decision.
+    let request_reaudit = |simulation: &mut Simulation| {
+        let (network, height) = (simulation.network().clone(), simulation.get_status().height);
+        for firm in network.firms().take(network.firm_quorum()) {
+            let request = ApprovalRequest::new(firm, height, Proposal::Motion(motion.clone()));
+            let intent = Intent::Approve { superseded_height: 0 };
+            let body = EntryBody::ApprovalRequest(ApprovalRequest { intent, ..request });
+            simulation.add_entry(simulation.fixture().sign_entry(body));
+        }
+        simulation.run_for(2000);
+        simulation.get_status().reaudits[0].requested.clone()
+    };
+    for (window_ms, start) in [(Some(20_000), 11), (Some(70_000), 6), (None, 1)] {
+        let setting = Setting::ReauditWindow(window_ms);
+        decide_motion(&mut simulation, &Motion::ChangeSchedule(vec![setting])).unwrap();
+        let actual = request_reaudit(&mut simulation);
+        assert_eq!(actual, [Range { start, end: 16 }]);
+    }
+    // Later payments were audited under the same list, so the request is a repetition.
+    simulation.submit_payments(MemberId(1), 5, 3);
+    simulation.run_for(2000);
+    assert_eq!(request_reaudit(&mut simulation), [Range { start: 1, end: 16 }]);
 }
 
 #[test]

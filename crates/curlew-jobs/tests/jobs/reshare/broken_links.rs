@@ -1,12 +1,17 @@
 //! Jobs finish through relays while links between auditors are broken.
 
 use curlew_messages::NodeId;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::ReshareEvent;
+use curlew_messages::maintenance::{Departure, MaintenanceEvent};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, Simulation};
 
 use super::support::*;
-use crate::support::{break_links, erase_disks, run_until, start_with_payments, sweep_seeds};
+use crate::support::{
+    break_links, crash_auditors, disable_relays, erase_disks, run_until, start_with_payments,
+    sweep_seeds,
+};
 
 fn is_checkpoint_current(simulation: &Simulation) -> bool {
     let status = simulation.get_status();
@@ -112,4 +117,62 @@ fn checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change() {
             assert!(delay_ms < 60_000, "no checkpoint within 60 s with period_s = {period_s}");
         }
     });
+}
+
+#[test]
+fn link_that_is_still_being_dialed_after_a_restart_is_not_reported() {
+    for seed in 0..4 {
+        let mut network = Network::start(seed, 1);
+        let holders = network.list_holders();
+        let simulation = &mut network.simulation;
+        disable_relays(simulation);
+        // The loss starts a job in the block that records the start.
+        erase_disks(simulation, &holders[..2]);
+        break_links(simulation, &[[holders[0], holders[1]], [holders[0], holders[2]]]);
+        simulation.run_for(1400);
+        simulation.end_all_faults();
+        assert!(!run_until(simulation, 10_000, |it| !it.get_status().broken_links.is_empty()));
+        network.assert_unchanged(7, &[]);
+    }
+}
+
+#[test]
+fn link_that_a_joiner_is_still_dialing_gets_no_holder_omitted() {
+    let config = Config { spare_auditor_firms: vec![FirmId(0)], ..create_config(0) };
+    let (mut network, joiner) = (Network::from_config(config, 20), AuditorId(12));
+    let simulation = &mut network.simulation;
+    disable_relays(simulation);
+    break_links(simulation, &[[joiner, AuditorId(1)]]);
+    simulation.change_auditors(1, &[AuditorId(0)], Departure::Drain);
+    simulation.run_for(1400);
+    simulation.end_all_faults();
+    assert!(!run_until(simulation, 10_000, |it| !it.get_status().broken_links.is_empty()));
+    assert!(!simulation.network().is_current(NodeId::Auditor(AuditorId(0))));
+    let omits_holder = |event: &MaintenanceEvent| {
+        matches!(event, MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan))
+            if !plan.ambiguous.is_empty())
+    };
+    assert!(!simulation.list_maintenance_events().any(omits_holder));
+}
+
+#[test]
+fn links_of_an_auditor_that_was_down_at_the_start_of_a_job_are_not_listed() {
+    let mut network = Network::start(0, 1);
+    let outage = crash_auditors(&mut network.simulation, &[AuditorId(0)]);
+    network.refresh();
+    network.simulation.end_fault(outage);
+    network.simulation.run_for(5000);
+    assert_eq!(network.simulation.get_status().broken_links, [[AuditorId(0); 2]; 0]);
+}
+
+#[test]
+fn next_job_withdraws_the_report_of_a_repaired_link() {
+    let (mut network, link) = (Network::start(0, 1), [0, 1].map(AuditorId));
+    break_links(&mut network.simulation, &[link]);
+    for expected in [&[link][..], &[]] {
+        network.simulation.run_for(2000);
+        network.refresh();
+        assert_eq!(network.simulation.get_status().broken_links, expected);
+        network.simulation.end_all_faults();
+    }
 }

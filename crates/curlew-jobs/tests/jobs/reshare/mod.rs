@@ -20,6 +20,7 @@ mod retries;
 mod seven_firms;
 mod stranded;
 mod stranded_leavers;
+mod stuck_rows;
 mod sums;
 mod support;
 mod tags;

@@ -57,6 +57,15 @@ impl LinkReports {
         }
     }
 
+    /// Forgets the links of `auditor`, whose process has started since they were reported.
+    pub(crate) fn record_restart(&mut self, auditor: AuditorId) {
+        self.0.remove(&auditor);
+        for report in self.0.values_mut() {
+            report.peers.remove(&auditor);
+            report.relayed.remove(&auditor);
+        }
+    }
+
     /// Returns the links without a tunnel among `auditors` that one end has reported since the start of `job`.
     pub(crate) fn list_broken(&self, job: JobId, auditors: &BTreeSet<AuditorId>) -> BrokenLinks {
         self.build_graph(false, |report| report.job >= job, |id| auditors.contains(&id))

@@ -269,7 +269,12 @@ impl StateView<'_> {
         };
         request.rule_version.policy = policy;
         let version = self.context.rule_versions.get_version(request.rule_version.rule);
-        Item::new(subject, &(version, request.range.start), false)
+        let value = (version, request.range.start);
+        // A request without a range means other positions under another window.
+        match request.range == (0..u64::MAX) && self.network.protocol().compares_reaudit_windows {
+            true => Item::new(subject, &(value, self.services.reaudit_window), false),
+            false => Item::new(subject, &value, false),
+        }
     }
 
     /// If `reaudit` needs no decision, returns the policy version of the re-audit that answers it, and the

@@ -279,13 +279,14 @@ impl Campaign {
         mut lock: impl FnMut(&mut Context<'_>, &ReshareTask) -> Option<T>,
     ) -> Option<(ReshareTask, T)> {
         while self.split_next_task(context, flow_start, max_share_count) {}
-        let is_settled = |context: &Context<'_>, task: &ReshareTask| {
-            let overlaps =
-                |other: &Range<u64>| other.start < task.range.end && task.range.start < other.end;
-            !context.unsettled.iter().any(|batch| overlaps(&batch.positions))
+        let main_path = context.main_path;
+        let may_have_rows = |ReshareTask { range, details, .. }: &ReshareTask| {
+            main_path.count_undecided(range).is_some_and(|count| {
+                count == 0 || !details.awaits_verdicts || count != details.undecided_count
+            })
         };
         let mut try_task = |task: &ReshareTask| {
-            (task.retry.is_due(context.now.time_ms) && is_settled(context, task))
+            (task.retry.is_due(context.now.time_ms) && may_have_rows(task))
                 .then(|| lock(context, task))?
         };
         // Stalled tasks take turns with new ones, so that neither kind can starve the other.
@@ -294,15 +295,30 @@ impl Campaign {
             let mut retries = retries.filter(|(_, it)| it.is_stalled() == is_stalled);
             retries.find_map(|(index, task)| Some((Some(index), try_task(task)?)))
         };
-        let untried = self.untried.front().filter(|_| self.retries.len() < MAX_RETRY_COUNT);
+        let untried = self.untried.front().filter(|_| self.has_room_for_retry());
         let is_stalled_first = !self.was_last_task_stalled;
         let (index, job) = find_retry(&mut try_task, false)
             .or_else(|| is_stalled_first.then(|| find_retry(&mut try_task, true))?)
             .or_else(|| Some((None, try_task(untried?)?)))
             .or_else(|| (!is_stalled_first).then(|| find_retry(&mut try_task, true))?)?;
-        let task = index.map(|it| self.retries.remove(it)).or_else(|| self.untried.pop_front())?;
+        let mut task =
+            index.map(|it| self.retries.remove(it)).or_else(|| self.untried.pop_front())?;
+        task.details.undecided_count = main_path.count_undecided(&task.range)?;
+        task.details.awaits_verdicts = false;
         self.was_last_task_stalled = task.is_stalled();
         Some((task, job))
+    }
+
+    /// The stuck batches bound the tasks that await verdicts, which therefore do not count.
+    fn has_room_for_retry(&self) -> bool {
+        self.retries.iter().filter(|it| !it.details.awaits_verdicts).count() < MAX_RETRY_COUNT
+    }
+
+    /// Whether only transactions without a verdict keep the campaign from finishing.
+    pub(super) fn awaits_only_verdicts(&self) -> bool {
+        self.has_only_retries()
+            && !self.retries.is_empty()
+            && self.retries.iter().all(|task| task.details.awaits_verdicts)
     }
 
     /// Splits the first untried task at the size of a job. Returns whether it lies in a stuck batch and
@@ -328,8 +344,11 @@ impl Campaign {
         if let Some(remainder) = task.split_off(split.min(batch_boundary)) {
             self.untried.insert(1, remainder);
         }
-        let is_set_aside = stuck_batch.is_some() && self.retries.len() < MAX_RETRY_COUNT;
-        self.retries.extend(self.untried.pop_front_if(|_| is_set_aside));
+        let is_set_aside = stuck_batch.is_some() && self.has_room_for_retry();
+        if let Some(mut task) = self.untried.pop_front_if(|_| is_set_aside) {
+            task.details.awaits_verdicts = context.network.protocol().moves_rows_of_stuck_batches;
+            self.retries.push(task);
+        }
         is_set_aside
     }
 
@@ -419,6 +438,12 @@ impl Campaign {
         let exception_count = if is_last_pass { progress.exception_count } else { 0 };
         status.exception_count =
             status.exception_count - task.details.exception_count + exception_count;
+        // A transaction that gets its verdict later can lack a holder too. The last attempt counts the stranded rows.
+        if progress.is_complete && is_last_pass && task.details.undecided_count > 0 {
+            (task.retry, task.details.exception_count) = Default::default();
+            (task.details.strategy, task.details.awaits_verdicts) = (Strategy::Normal, true);
+            return self.retries.push(task);
+        }
         if progress.is_complete
             && progress.needs_census
             && is_last_pass

@@ -133,6 +133,10 @@ impl Resharing {
         self.record_corruption(auditor, 0..u64::MAX);
         self.has_withdrawn_loss = true;
         self.stranded_corruption.withdrawal_height = context.now.height;
+        self.repeat_stranded_corruption();
+    }
+
+    pub(super) fn repeat_stranded_corruption(&mut self) {
         for (auditor, ranges) in std::mem::take(&mut self.stranded_corruption.ranges) {
             ranges.into_iter().for_each(|range| self.record_corruption(auditor, range));
         }
@@ -164,14 +168,18 @@ impl Resharing {
     /// Repairs the remaining losses once more, since their campaigns may have stranded rows that have 4
     /// holders after [`Self::withdraw_loss`].
     pub(crate) fn repeat_stranded_repairs(&mut self, context: &Context<'_>) {
-        if !self.has_withdrawn_loss || self.campaigns.values().any(repairs_loss) {
+        let is_repairing = |it: &Campaign| repairs_loss(it) && !it.awaits_only_verdicts();
+        if !self.has_withdrawn_loss || self.campaigns.values().any(is_repairing) {
             return;
         }
         self.has_withdrawn_loss = false;
         let auditors = Vec::from_iter(self.losses.iter().map(|(auditor, _)| auditor));
         if !auditors.is_empty() {
             let scope = self.create_full_scope(context, Vec::new());
-            self.start_campaign(context, Purpose::Loss(auditors), scope, self.losses.clone());
+            let purpose = Purpose::Loss(auditors);
+            // The first one can be that of a declared loss.
+            self.list_running(&purpose).into_iter().skip(1).for_each(|id| self.cancel_campaign(id));
+            self.start_campaign(context, purpose, scope, self.losses.clone());
         }
     }
 

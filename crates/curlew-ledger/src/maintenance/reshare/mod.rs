@@ -17,6 +17,7 @@ mod planning;
 mod ranges;
 mod scheduling;
 mod seats;
+mod stranded;
 mod suspects;
 mod task;
 #[path = "../../compat/v1/reshare/mod.rs"]
@@ -41,6 +42,7 @@ use self::deferral::{DeferredRepair, StrandedCorruption};
 use self::disputes::Disputes;
 use self::pacer::Pacer;
 use self::ranges::{MissingSeats, restrict_ranges};
+use self::stranded::StrandedPositions;
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -86,7 +88,7 @@ pub(crate) struct Resharing {
     last_refresh_ms: u64,
     #[serde(with = "curlew_messages::codec::since_v3")]
     deferred_repairs: BTreeMap<AuditorId, DeferredRepair>,
-    /// Whether a loss was withdrawn since the last block without a loss campaign.
+    /// Whether a loss was withdrawn, or its stranded rows are gone, since the last block without a loss campaign.
     #[serde(with = "curlew_messages::codec::since_v3")]
     has_withdrawn_loss: bool,
     #[serde(with = "curlew_messages::codec::since_v3")]
@@ -100,6 +102,8 @@ pub(crate) struct Resharing {
     unconfirmed_repairs: BTreeSet<AuditorId>,
     #[serde(with = "curlew_messages::codec::since_v4")]
     pub(super) pacer: Pacer,
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) stranded_positions: StrandedPositions,
 }
 
 impl Default for Resharing {
@@ -125,6 +129,7 @@ impl Default for Resharing {
             stranded_corruption: StrandedCorruption::default(),
             unconfirmed_repairs: BTreeSet::new(),
             pacer: Pacer::default(),
+            stranded_positions: StrandedPositions::default(),
         }
     }
 }
@@ -310,6 +315,10 @@ impl Resharing {
                 if campaign.status.stranded_count > previous_count {
                     let positions = &attempt.assignment.stranded_positions;
                     self.stranded_rows.add_positions(attempt.campaign, positions);
+                    if matches!(campaign.status.purpose, Purpose::Loss(_) | Purpose::Corruption(_))
+                    {
+                        self.stranded_positions.add_positions(positions);
+                    }
                 }
             }
             moved.push(progress.moved);
@@ -330,6 +339,7 @@ impl Resharing {
             truncate_finished(context.network, &mut self.finished);
         }
         self.update_stranded_counts(context, &moved);
+        self.resolve_stranded_rows(context, &moved);
     }
 
     /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::campaign::Campaign;
 use super::compat::aborts::record_outages;
 use super::compat::drains::DrainRepetition;
+use super::stranded::StrandedPositions;
 use super::suspects::Suspects;
 use super::task::{ReshareTask, Strategy};
 use crate::maintenance::Context;
@@ -63,7 +64,7 @@ pub(super) struct Assignment {
     /// Whether `stranded_count` has positions that only liars may have claimed, and that a census can refute.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) needs_census: bool,
-    /// Only under version 3, a drain's highest positions in `stranded_count`.
+    /// The highest positions in `stranded_count`. Version 3 lists only those of a drain, and version 4 none.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded_positions: Vec<u64>,
     /// Whether every row has 6 claims, and the rows are many enough for a check of their sums.
@@ -360,7 +361,7 @@ impl Planner {
             }
             stranded.extend(held.filter(|position| positions.binary_search(position).is_err()));
         }
-        if self.is_drain {
+        if self.is_drain || network.protocol().resolves_stranded_rows {
             stranded.retain(|&position| !context.inventory.is_empty_position(position));
             stranded.sort_unstable();
             stranded.dedup();
@@ -382,6 +383,9 @@ impl Planner {
         }
         if tracks_rows {
             self.repetition.track_rows(task, &stranded, has_absent_leaver, &mut assignment);
+        }
+        if network.protocol().resolves_stranded_rows {
+            assignment.stranded_positions = StrandedPositions::select_highest(&stranded);
         }
         assignment.stranded_count = stranded.len() as u64;
         let get_count = |position: &u64| counts[(position - task.range.start) as usize];
@@ -437,6 +441,11 @@ impl Planner {
             .exclude_hitting_set(&mut selection, Query::for_seats(CommitteeKind::Row));
         let suspected = suspects.list();
         selection.exclude_group(|id| suspected.contains(&id));
+        // The victims of liars can make the suspects too many, and some strategies need the evicted as holders.
+        if context.network.protocol().denies_seats_to_evicted {
+            let evicted = suspects.list_evicted(context.network);
+            selection.exclude_group(|id| evicted.contains(&id));
+        }
         selection.exclude_group(|id| context.suspended.contains(&id));
         // Without its accusers, a holder that withholds its value must choose new ones, or send it.
         if task.retry.failure_count > 0 && task.details.strategy != Strategy::IncludeAll {

@@ -38,7 +38,7 @@ impl Resharing {
     }
 
     /// Returns the running campaigns with `purpose`, oldest first.
-    fn list_running(&self, purpose: &Purpose) -> Vec<CampaignId> {
+    pub(super) fn list_running(&self, purpose: &Purpose) -> Vec<CampaignId> {
         let statuses = self.campaigns.values().map(|campaign| &campaign.status);
         statuses.filter(|status| status.purpose == *purpose).map(|status| status.id).collect()
     }

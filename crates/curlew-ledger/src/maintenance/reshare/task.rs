@@ -112,6 +112,12 @@ pub(super) struct ReshareDetails {
     /// The consecutive attempts that were complete, except that their stranded rows needed a census.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) unconfirmed_attempt_count: u32,
+    /// The transactions without a verdict in the task's batches, at the start of the last attempt.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) undecided_count: usize,
+    /// Whether the task lies in a stuck batch, and waits until that number differs from the present one.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) awaits_verdicts: bool,
 }
 
 impl ReshareDetails {

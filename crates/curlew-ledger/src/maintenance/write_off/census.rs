@@ -24,6 +24,34 @@ use crate::maintenance::{Context, UndecidedTransaction};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt(Round<PositionSet>);
 
+impl Attempt {
+    /// Adds the job of `start` to `attempts`, and returns whether its range could be locked.
+    pub(super) fn start_job(
+        context: &mut Context<'_>,
+        attempts: &mut JobDriver<Self>,
+        start: CensusStart,
+    ) -> bool {
+        let Some(job) = context.start_job(Access::Read, vec![start.range.clone()]) else {
+            return false;
+        };
+        let attempt = Self(Round::open_for_all(context, job, &start.losses));
+        attempts.add_job(context, job, (attempt, MaintenanceEvent::Census(job, Box::new(start))));
+        true
+    }
+
+    /// Returns the posts of the only job of `attempts`, if it ends in this block.
+    pub(super) fn advance_job(
+        context: &mut Context<'_>,
+        attempts: &mut JobDriver<Self>,
+    ) -> Option<Round<PositionSet>> {
+        let mut ended = None;
+        *attempts =
+            std::mem::take(attempts)
+                .advance_jobs(context, &mut (), |_, _, Self(round), ()| ended = Some(round));
+        ended
+    }
+}
+
 impl JobProtocol for Attempt {
     type Post = PositionSet;
     type Outcome = ();
@@ -100,16 +128,11 @@ impl Census {
         let Range { start, end } = self.remaining;
         let range = start..end.min(start + MAX_CENSUS_LENGTH);
         if self.attempts.job_count() == 0 {
-            self.start_job(context, CensusStart { range, losses: losses.clone() });
+            let start = CensusStart { range, losses: losses.clone() };
+            Attempt::start_job(context, &mut self.attempts, start);
             return false;
         }
-        let mut ended = None;
-        self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
-            context,
-            &mut (),
-            |_, _, attempt, ()| ended = Some(attempt),
-        );
-        let Some(Attempt(round)) = ended else { return false };
+        let Some(round) = Attempt::advance_job(context, &mut self.attempts) else { return false };
         self.remaining.start = range.end;
         self.blockage.absent.extend(round.list_absent());
         if self.is_counting_undecided {
@@ -244,16 +267,6 @@ impl Census {
         }
     }
 
-    fn start_job(&mut self, context: &mut Context<'_>, start: CensusStart) {
-        let Some(job) = context.start_job(Access::Read, vec![start.range.clone()]) else { return };
-        let attempt = Attempt(Round::open_for_all(context, job, &start.losses));
-        self.attempts.add_job(
-            context,
-            job,
-            (attempt, MaintenanceEvent::Census(job, Box::new(start))),
-        );
-    }
-
     /// The classification before protocol version 3, which infers a loss from the missing verdict.
     fn classify_undecided(
         &mut self,
@@ -276,15 +289,15 @@ impl Census {
     }
 }
 
-struct ShortRow {
-    position: u64,
+pub(super) struct ShortRow {
+    pub(super) position: u64,
     has_claim: bool,
-    is_lost: bool,
+    pub(super) is_lost: bool,
 }
 
 /// Returns the positions in `range` that have too few claims to be folded.
 /// An absent auditor counts as a holder of every row, so 3 liars and an outage lose no healthy one.
-fn list_short_rows(
+pub(super) fn list_short_rows(
     context: &Context<'_>,
     round: &Round<PositionSet>,
     range: Range<u64>,

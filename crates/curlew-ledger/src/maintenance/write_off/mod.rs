@@ -2,6 +2,7 @@
 //! `docs/operations/write-offs.md` specifies the protocol.
 
 mod census;
+mod stranded;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,7 @@ use curlew_messages::maintenance::{
 use serde::{Deserialize, Serialize};
 
 use self::census::Census;
+use self::stranded::StrandedCensus;
 use super::Context;
 use super::checkpoint::Checkpoints;
 use super::day::Days;
@@ -24,9 +26,31 @@ pub(super) struct WriteOffs {
     census_due_ms: u64,
     /// [`Census::attended`] of the previous census.
     attended: BTreeSet<u64>,
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    stranded: StrandedCensus,
 }
 
 impl WriteOffs {
+    /// Returns the positions that can be written off, and that no checkpoint needs.
+    pub(super) fn get_stranded_positions(&self) -> &BTreeSet<u64> {
+        &self.stranded.lost
+    }
+
+    /// Counts the holders of the stranded rows that no checkpoint needs.
+    pub(super) fn confirm_stranded_rows(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &Resharing,
+    ) {
+        self.stranded.advance(context, resharing);
+    }
+
+    /// Forgets every census, because lost shares have returned.
+    pub(super) fn record_returned_shares(&mut self, context: &mut Context<'_>) {
+        self.stranded.discard(context);
+        self.discard_census(context);
+    }
+
     pub(super) fn apply_post(
         &mut self,
         context: &Context<'_>,
@@ -34,6 +58,7 @@ impl WriteOffs {
         auditor: AuditorId,
         positions: PositionSet,
     ) {
+        self.stranded.apply_post(context, job, auditor, &positions);
         if let Some(census) = &mut self.census {
             census.attempts.apply_post(context, job, auditor, positions);
         }
@@ -69,7 +94,8 @@ impl WriteOffs {
             let Census { blockage, attended, .. } = self.census.take().expect("it has ended");
             let census_due_ms =
                 context.now.confirmed_ms + context.network.protocol().census_interval_ms;
-            *self = Self { blockage, census: None, census_due_ms, attended };
+            (self.blockage, self.census_due_ms, self.attended) =
+                (blockage, census_due_ms, attended);
         }
     }
 
@@ -86,8 +112,10 @@ impl WriteOffs {
         if positions.is_empty() || !positions.is_sorted_by(|left, right| left < right) {
             return Err("expected at least one position, in ascending order".into());
         }
-        let mut settled = Vec::new();
-        for transaction @ &LostTransaction { position, .. } in transactions {
+        // The totals have the flows of the others, so their write-off changes no verdict.
+        let needed = transactions.iter().filter(|it| !self.stranded.lost.contains(&it.position));
+        let (needed, mut settled) = (Vec::from_iter(needed), Vec::new());
+        for &transaction @ &LostTransaction { position, .. } in &needed {
             // A transaction can have got its verdict since the census.
             let is_settled = !context.undecided.iter().any(|it| it.position == position);
             if !self.blockage.lost.contains(&position)
@@ -101,11 +129,12 @@ impl WriteOffs {
             days.check_write_off(transaction, context.network.protocol().has_extended_write_offs)?;
             settled.extend(is_settled.then_some(position));
         }
-        transactions.iter().for_each(|transaction| days.write_off(transaction));
+        needed.into_iter().for_each(|transaction| days.write_off(transaction));
         if !settled.is_empty() {
             checkpoints.write_off(context, days, resharing, settled, self.blockage.are_totals_lost);
         }
         self.blockage.lost.retain(|position| positions.binary_search(position).is_err());
+        self.stranded.lost.retain(|position| positions.binary_search(position).is_err());
         self.end_census(context);
         context.emit(MaintenanceEvent::WrittenOff(PositionSet::from_ascending(&positions)));
         Ok(())
@@ -136,9 +165,9 @@ impl WriteOffs {
     }
 
     /// Forgets the running census and the result of the previous one.
-    pub(super) fn discard_census(&mut self, context: &mut Context<'_>) {
+    fn discard_census(&mut self, context: &mut Context<'_>) {
         self.end_census(context);
-        *self = Self::default();
+        (self.blockage, self.census_due_ms, self.attended) = Default::default();
     }
 
     fn end_census(&mut self, context: &mut Context<'_>) {

@@ -64,6 +64,7 @@ impl From<Resharing> for super::Resharing {
             last_refresh_ms: old.last_refresh_ms,
             deferred_repairs: Default::default(),
             unconfirmed_repairs: Default::default(),
+            stranded_positions: Default::default(),
             pacer: Default::default(),
             has_withdrawn_loss: false,
             disputes: Default::default(),
