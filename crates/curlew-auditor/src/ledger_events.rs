@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::FollowedBlock;
 use curlew_follower::stages::Stage;
+use curlew_messages::block::SkippableEvent;
 use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::ShareDigest;
@@ -30,6 +31,12 @@ impl Auditor {
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
         self.next_position = header.next_position;
         self.is_suspended = header.suspended.contains(&self.id);
+        // An earlier version does not state the cause of a suspension.
+        self.may_be_slow = self.is_suspended
+            && (!network.protocol().announces_slow_auditors
+                || block.result.events.iter().filter_map(Event::decode_skippable).any(
+                    |event| matches!(event, SkippableEvent::SlowAuditors(it) if it.contains(&self.id)),
+                ));
         if self.is_suspended {
             // It returns to the draw as soon as the ledger nodes see it caught up.
             self.timers.set(Timer::Heartbeat, now_ms);

@@ -64,8 +64,8 @@ pub use self::store_writer::{
     StoreCommand, StoreCompletion, StoreRequest, StoreWriter, log_corruption,
 };
 
-/// Heartbeats end a suspension within this many `silence_timeout_ms`. One that lasts longer is for slowness or a
-/// penalty, which can take any time, and which a restart does not end.
+/// Heartbeats end a suspension within this many `silence_timeout_ms`. One for slowness can take any time, and
+/// ends as soon as the network needs the auditor, so it then no longer affects readiness.
 const READMISSION_TIMEOUT_FACTOR: u64 = 5;
 
 /// Counts since the start of the process.
@@ -107,6 +107,8 @@ pub struct Auditor {
     /// The position that follows its transactions.
     next_position: u64,
     is_suspended: bool,
+    /// Whether slowness can be the only cause of that suspension.
+    may_be_slow: bool,
     /// Since when only a suspension can have kept the auditor from taking shares.
     healthy_since_ms: Option<u64>,
     /// By first position.
@@ -152,6 +154,7 @@ impl Auditor {
             height: 0,
             next_position: 1,
             is_suspended: false,
+            may_be_slow: false,
             healthy_since_ms: None,
             early_deals: BTreeMap::new(),
             deal_arrivals: Arrivals::default(),
@@ -179,7 +182,7 @@ impl Auditor {
         let timeout_ms =
             READMISSION_TIMEOUT_FACTOR * self.network.genesis().parameters.silence_timeout_ms;
         let is_returning = self.healthy_since_ms.is_none_or(|it| now_ms < it + timeout_ms);
-        match self.is_suspended && is_returning {
+        match self.is_suspended && (is_returning || !self.may_be_slow) {
             true => Err("the ledger has suspended the auditor from new draws"),
             false => Ok(()),
         }

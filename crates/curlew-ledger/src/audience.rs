@@ -9,6 +9,7 @@ use std::sync::Arc;
 use curlew_crypto::Digest;
 use curlew_messages::block::{BlockResult, Header};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::timers::{ExpiredTimers, Timer};
 use curlew_messages::{LaneDraws, Network};
 use parking_lot::RwLock;
 
@@ -26,6 +27,9 @@ pub(crate) struct Audience {
     pub(crate) network: Arc<Network>,
     pub(crate) observers: Arc<Observers>,
     pub(crate) slowness: Arc<Slowness>,
+    /// The timers of the open windows.
+    pub(crate) timers: Vec<Timer>,
+    pub(crate) timer_observers: Arc<Observers<ExpiredTimers>>,
     /// The auditors of the block's lanes.
     drawn: BTreeSet<AuditorId>,
     /// By auditor, the latest earlier block that concerns it.
@@ -113,7 +117,7 @@ impl AudienceBuilder {
 
     /// Adds the auditors that `beacon` draws, and publishes the audience.
     pub(crate) fn finish_block(&mut self, Ledger { network, state, .. }: &Ledger, beacon: Digest) {
-        let (height, suspended) = (state.now.height, state.suspensions.list_suspended());
+        let (height, suspended) = (state.now.height, state.suspensions.list_suspended(network));
         let mut draws = LaneDraws::new(network, beacon, suspended, state.next_position);
         let mut drawn = BTreeSet::<AuditorId>::new();
         for (first_position, _) in state.list_new_batches() {
@@ -136,6 +140,8 @@ impl AudienceBuilder {
             network,
             observers,
             slowness,
+            timers: state.list_timers(),
+            timer_observers: state.timers.observers.clone(),
             drawn,
             previous_heights,
             latest_heights,

@@ -4,6 +4,7 @@
 //! proposers can therefore make ledger time run several times too fast. A timeout that an honest
 //! auditor must meet after waiting on its own clock uses the confirmed time instead. That can still
 //! run too fast while honest blocks differ in length, which a [`Stopwatch`] cannot.
+//! Both can be far too slow, so the windows that users set have [timers](crate::timers) instead.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -68,6 +68,14 @@ impl State {
         sealed.take(MAX_EXPIRED_BATCH_COUNT).take_while(has_capacity).collect()
     }
 
+    /// Whether a batch is past the acceptance timeout, and too few firms have proposed to let it expire.
+    pub(crate) fn awaits_proposers(&self, network: &Network) -> bool {
+        let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
+        let oldest = self.unclosed.first().map(|first_position| &self.batches[first_position]);
+        oldest.is_some_and(|batch| self.now.time_ms - batch.ordered_at.time_ms >= timeout_ms)
+            && self.list_older_batches(network, timeout_ms).next().is_none()
+    }
+
     /// Returns the unclosed batches that are `timeout_ms` old. That time must also span blocks of
     /// enough proposers to include an honest one, so Byzantine proposers cannot force a refusal.
     fn list_older_batches(&self, network: &Network, timeout_ms: u64) -> impl Iterator<Item = u64> {

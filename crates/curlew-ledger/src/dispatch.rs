@@ -8,6 +8,7 @@ use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use curlew_messages::lateness::SlowNodes;
 use curlew_messages::liveness::LivenessReport;
 use curlew_messages::maintenance::Proposal;
+use curlew_messages::timers::ExpiredTimers;
 use curlew_messages::void::VoidTerms;
 use curlew_messages::witness::Seal;
 
@@ -29,6 +30,7 @@ pub(crate) struct DispatchedEntries {
     void_event_counts: VoidEventCounts,
     pub(crate) liveness_reports: Vec<LivenessReport>,
     pub(crate) lateness_reports: Vec<LivenessReport<SlowNodes>>,
+    pub(crate) timer_reports: Vec<LivenessReport<ExpiredTimers>>,
     pub(crate) activations: Vec<(u8, Activation)>,
     pub(crate) reported: ReportedBatches,
     pub(crate) maintenance: MaintenanceEntries,
@@ -117,6 +119,7 @@ impl Ledger {
             EntryBody::DiskReport(report) => maintenance.disk_reports.push(report),
             EntryBody::Liveness(report) => output.liveness_reports.push(report),
             EntryBody::Lateness(report) => output.lateness_reports.push(report),
+            EntryBody::Timers(report) => output.timer_reports.push(report),
             EntryBody::Post(post) => maintenance.posts.push(post),
             EntryBody::ApprovalRequest(request) => match &request.proposal {
                 _ if !protocol.has_approval_requests => {}

@@ -39,6 +39,9 @@ impl Ledger {
         self.advance_batches(entries.reported.batches, &mut events);
         // Submissions come last, so the header's policy and suspensions hold for all of them.
         let has_new_batch = self.order_submissions(entries.submissions, &mut events);
+        if has_new_batch {
+            self.state.suspensions.prepare_draw(&self.network, self.state.now);
+        }
         if has_new_batch && !self.network.has_lanes() {
             // The blocks of release 0.1.0 that this release executes again order no batch.
             let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
@@ -50,12 +53,14 @@ impl Ledger {
                 curlew_messages::block::SkippableEvent::BatchCount(self.state.batch_count).into(),
             );
         }
+        self.state.advance_timers(&self.network, entries.timer_reports);
         let previous_maintenance_height = self.state.maintenance.event_height;
         self.advance_maintenance(entries.maintenance, &mut events);
         // No later event of the block names a batch, so an index can release its record at once.
-        self.state.end_void_windows(&mut events);
+        self.state.end_void_windows(&self.network, &mut events);
         let State { segments, maintenance, suspensions, now, .. } = &mut self.state;
         suspensions.advance_slowness(&self.network, entries.lateness_reports, *now);
+        events.extend(suspensions.announce_slow_auditors(&self.network));
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
         for (version, activation) in entries.activations {
             self.apply_activation(version, activation, &mut events);
@@ -83,7 +88,7 @@ impl Ledger {
             height: self.state.now.height,
             policy: self.policy().map(|(policy, _)| policy),
             roster: self.network.roster_id(),
-            suspended: self.state.suspensions.list_suspended(),
+            suspended: self.state.suspensions.list_suspended(&self.network),
             previous_maintenance_height,
             next_position: self.state.next_position,
         }

@@ -34,6 +34,7 @@ mod settlement;
 mod snapshot;
 mod suspension;
 mod tally;
+mod timers;
 mod verifications;
 mod voids;
 pub mod witness;
@@ -65,6 +66,7 @@ use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
 use self::segments::Segments;
 use self::suspension::Suspensions;
+use self::timers::Timers;
 use self::voids::Voids;
 use crate::maintenance::Maintenance;
 
@@ -106,6 +108,8 @@ struct State {
     share_counts: ShareCounts,
     #[serde(with = "curlew_messages::codec::since_v4")]
     voids: Voids,
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    timers: Timers,
     #[cfg(feature = "next-protocol")]
     #[serde(with = "curlew_messages::codec::since_v6")]
     batch_count: u64,
@@ -151,6 +155,7 @@ impl Ledger {
             segments: Segments::default(),
             share_counts: ShareCounts::default(),
             voids: Voids::default(),
+            timers: Timers::default(),
             #[cfg(feature = "next-protocol")]
             batch_count: 0,
         };
@@ -161,8 +166,12 @@ impl Ledger {
     pub fn apply_beacon(&mut self, beacon: Digest) {
         self.state.maintenance.apply_beacon(beacon);
         let State { suspensions, next_position, .. } = &self.state;
-        let mut draws =
-            LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
+        let mut draws = LaneDraws::new(
+            &self.network,
+            beacon,
+            suspensions.list_suspended(&self.network),
+            *next_position,
+        );
         let new_batches: Vec<_> = (self.state.list_new_batches())
             .map(|(position, batch)| (draws.get_draw(position).clone(), position, batch.size))
             .collect();

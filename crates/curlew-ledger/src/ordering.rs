@@ -106,7 +106,11 @@ impl Ledger {
                 commitment_root,
                 tags_digest,
             };
-            events.push(Event::Ordered(self.state.apply_void_terms(ordered, void_terms)));
+            events.push(Event::Ordered(self.state.apply_void_terms(
+                &self.network,
+                ordered,
+                void_terms,
+            )));
             let explain =
                 |(reason, indices)| Event::Barred { batch: first_position, reason, indices };
             events.extend(reasons.into_iter().map(explain));

@@ -152,11 +152,15 @@ impl Ledger {
             let new_acceptance = batch.take_new_acceptance(*now);
             if new_acceptance.is_some() {
                 batch.apply_early_votes();
+                suspensions.record_acceptance(*now);
             }
             member.record_acceptances(new_acceptance.map_or(0, |(_, new_count)| new_count));
             if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
                 unclosed.remove(&first_position);
                 let closing = batch.close(|auditor| suspensions.is_suspended(auditor));
+                if closing.abandoned_count > 0 {
+                    suspensions.record_refusal(&self.network, batch.ordered_at, *now);
+                }
                 let timeout_ms = self.network.genesis().parameters.acceptance_timeout_ms;
                 let deadline_ms =
                     batch.is_orphaned.then_some(batch.ordered_at.time_ms + timeout_ms);

@@ -20,11 +20,10 @@ impl State {
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
             .flat_map(|(unsettled, batch)| batch.list_undecided(unsettled.positions.start));
         let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
-        let latest_proposal = self.proposals.iter().max_by_key(|(_, instant)| instant.height);
         MainPath {
             network,
             now: self.now,
-            proposer: latest_proposal.map_or(0, |(&proposer, _)| proposer),
+            proposer: self.get_latest_proposer(),
             policy: self.governance.policy().map(|(policy, _)| policy),
             rule_versions: self.governance.rule_versions(),
             next_position: self.next_position,
@@ -32,11 +31,16 @@ impl State {
             void_window_ms: self.maintenance.void_window().0,
             undecided: undecided.take(MAX_WRITE_OFF_COUNT).collect(),
             unsettled,
-            suspended: self.suspensions.list_suspended(),
+            suspended: self.suspensions.list_suspended(network),
             silent,
             slow,
             result_bytes: 0,
         }
+    }
+
+    pub(crate) fn get_latest_proposer(&self) -> u16 {
+        let latest_proposal = self.proposals.iter().max_by_key(|(_, instant)| instant.height);
+        latest_proposal.map_or(0, |(&proposer, _)| proposer)
     }
 
     /// Removes the batch at `first_position` if it is settled, and returns the event that says so.

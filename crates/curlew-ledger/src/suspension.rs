@@ -5,6 +5,7 @@
 //! that contradicts a verdict.
 
 mod observers;
+mod readmission;
 mod slowness;
 #[path = "compat/v1/suspension.rs"]
 pub(crate) mod version_1;
@@ -96,6 +97,9 @@ pub(crate) struct Suspensions {
     version_1: Option<version_1::Suspensions>,
     #[serde(with = "curlew_messages::codec::since_v4")]
     pub(crate) slowness: Arc<Slowness>,
+    /// The latest block that accepted a transaction.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    acceptance_height: u64,
 }
 
 impl Suspensions {
@@ -108,7 +112,7 @@ impl Suspensions {
         let conditions = auditors.filter_map(|(id, state)| Some((id, state.condition?))).collect();
         let initial = Findings { auditor_count: states.len() as u16, conditions };
         let observers = Observers::new(initial).into();
-        Self { states, observers, version_1: None, slowness: Arc::default() }
+        Self { states, observers, version_1: None, slowness: Arc::default(), acceptance_height: 0 }
     }
 
     /// Forgets retired auditors. A new one is silent until the ledger nodes report its heartbeats, so
@@ -175,10 +179,13 @@ impl Suspensions {
         auditors.filter_map(|(auditor, state)| predicate(state).then_some(auditor)).collect()
     }
 
-    pub(crate) fn list_suspended(&self) -> Vec<AuditorId> {
+    /// Returns the auditors that are left out of new draws.
+    pub(crate) fn list_suspended(&self, network: &Network) -> Vec<AuditorId> {
+        let needed = self.list_needed_lagging_auditors(network);
         let auditors = (0..self.states.len() as u16).map(AuditorId);
         auditors
             .filter(|&it| self.is_suspended(it) || self.slowness.auditors.contains(it))
+            .filter(|auditor| !needed.contains(auditor))
             .collect()
     }
 
@@ -195,15 +202,9 @@ impl Suspensions {
     /// Returns the auditors from which no acknowledgement can be expected, or none if a new draw would
     /// seat suspended auditors too.
     pub(crate) fn list_replaceable(&self, network: &Network) -> Vec<AuditorId> {
-        let eligible = network.auditor_records().filter(|&(auditor, _, status)| {
-            status == Status::Active && !self.is_suspended(auditor)
-        });
         let mut auditors =
             self.list_auditors(|state| state.condition >= Some(Condition::Unreachable));
-        if !auditors.is_empty()
-            && BTreeSet::from_iter(eligible.map(|(_, record, _)| record.firm)).len()
-                < COMMITTEE_SIZE
-        {
+        if !auditors.is_empty() && self.list_eligible_firms(network).len() < COMMITTEE_SIZE {
             auditors.clear();
         }
         auditors
@@ -224,7 +225,8 @@ impl Suspensions {
             return;
         }
         state.unserved_members.insert(member);
-        if is_sufficient_evidence(network, state.unserved_members.len()) && self.may_accuse(network)
+        if is_sufficient_evidence(network, state.unserved_members.len())
+            && self.reserve_accusation(network, now)
         {
             self.penalize(auditor, now);
         }
@@ -242,20 +244,20 @@ impl Suspensions {
         if !is_sufficient_evidence(network, unserved_count) {
             return;
         }
-        let may_accuse = self.may_accuse(network);
         let state = &mut self.states[usize::from(auditor.0)];
         state.absence_height = now.height;
-        if may_accuse && !state.is_suspended() && !state.is_retired {
+        if !state.is_suspended() && !state.is_retired && self.reserve_accusation(network, now) {
             let timeout_ms = network.genesis().parameters.silence_timeout_ms;
-            state.penalty_due_ms = Some(now.confirmed_ms + 2 * timeout_ms);
+            self.states[usize::from(auditor.0)].penalty_due_ms =
+                Some(now.confirmed_ms + 2 * timeout_ms);
         }
     }
 
     /// Members that collude can withhold shares from anyone, so they must not be able to narrow the
     /// draw to auditors of their choice.
-    fn may_accuse(&self, network: &Network) -> bool {
-        self.list_auditors(AuditorState::is_accused).len()
-            < (network.auditors().count() / 10).max(3)
+    fn count_remaining_accusations(&self, network: &Network) -> usize {
+        let max_count = (network.auditors().count() / 10).max(3);
+        max_count.saturating_sub(self.list_auditors(AuditorState::is_accused).len())
     }
 
     /// Suspends `auditor` for a time, whatever its heartbeats.

@@ -22,6 +22,7 @@ use crate::segment::SegmentReport;
 use crate::shards::{SessionOpening, ShardClaim};
 use crate::substitution::SubstituteReport;
 pub use crate::tag::Tag;
+use crate::timers::ExpiredTimers;
 use crate::void::{TOMBSTONE_TAG, VoidRequest, VoidTerms};
 use crate::witness::{ReceiptReport, Seal};
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
@@ -201,6 +202,9 @@ pub enum EntryBody {
     /// From a ledger node.
     #[tag(65, V4)]
     Lateness(LivenessReport<SlowNodes>),
+    /// From a ledger node.
+    #[tag(66, V5)]
+    Timers(LivenessReport<ExpiredTimers>),
     /// From a gateway whose payments can be voided.
     #[tag(95, V4)]
     SubmissionWithTerms(Submission, VoidTerms),
@@ -241,6 +245,7 @@ impl EntryBody {
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::HistoryReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
+            Self::Timers(report) => NodeId::Ledger(report.firm),
             Self::Lateness(report) => NodeId::Ledger(report.firm),
             Self::ActivationV3(activation) | Self::Activation(_, activation) => {
                 NodeId::Ledger(activation.firm)
@@ -381,6 +386,7 @@ impl Entry {
             }
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
+            EntryBody::Timers(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Lateness(report) => network.get_running_ledger_key(report.firm),
             body => match body.author() {
                 NodeId::Ledger(firm) if network.protocol().keeps_ledger_key_until_epoch => {

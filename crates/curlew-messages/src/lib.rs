@@ -41,6 +41,7 @@ pub mod shards;
 pub mod substitution;
 mod tag;
 mod tagged;
+pub mod timers;
 pub mod upgrade;
 pub mod verdict_votes;
 pub mod void;

@@ -135,6 +135,8 @@ define_protocol_config! {
     has_vote_receipts: bool = false, V4 => true;
     /// Payments can be voided. Tombstones have batches of their own, and a checkpoint takes several windows.
     has_voids: bool = false, V4 => true;
+    /// A void window or a statement window ends when ledger time and the clocks of `f + 1` ledger nodes have passed it.
+    has_window_timers: bool = false, V5 => true;
     /// A gateway fetches its member's sent totals after each checkpoint.
     serves_group_totals: bool = false, V4 => true;
 
@@ -160,6 +162,12 @@ define_protocol_config! {
     min_firm_count_without_slow_auditors: usize = 10;
     /// An auditor gets no penalty for the batches of an outage that close after its return.
     excuses_outages: bool = false, V4 => true;
+    /// A penalty ends, a lagging auditor is drawn and a skipped leader proposes when payments need them.
+    lifts_exclusions: bool = false, V5 => true;
+    /// Slow auditors count toward the limit of the suspensions that members' batches can cause.
+    limits_slow_auditors: bool = false, V5 => true;
+    /// Each block names the auditors that are suspended only as slow.
+    announces_slow_auditors: bool = false, V5 => true;
     /// A removal keeps 10 firms, and an unforced loss keeps active auditors in 9.
     guards_firm_counts: bool = false, V4 => true;
     /// A motion can name a joiner that is already admitted, and withdraw a pending key rotation.
@@ -214,6 +222,8 @@ define_protocol_config! {
     has_clock_readings: bool = false, V3 => true;
     /// A step of the attested time of over a day cuts off no date until it is confirmed.
     confirms_clock_steps: bool = false, V4 => true;
+    /// So does a step that exceeds a day together with the recent ones.
+    sums_clock_steps: bool = false, V5 => true;
     /// Dates close in ascending order.
     closes_dates_in_order: bool = false, V3 => true;
     /// A date that is cut off keeps its policy, and the open dates get verdicts under the current one.

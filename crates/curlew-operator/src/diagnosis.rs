@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use curlew_messages::NodeId;
 use curlew_messages::diagnosis::{Diagnosis, NodeCounters, NodeObservation};
-use curlew_messages::genesis::FirmId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::lateness::get_margin_ms;
 use curlew_messages::liveness::Condition;
 
@@ -136,10 +136,12 @@ impl Summary {
     }
 }
 
-/// Compares the `earlier` and the `later` diagnoses of the ledger nodes of `firms`.
+/// Compares the `earlier` and the `later` diagnoses of the ledger nodes of `firms`. The ledger has
+/// left the `suspended` auditors out of the draw meanwhile.
 pub fn assess_network(
     firms: &[FirmId],
     faulty_count: usize,
+    suspended: &[AuditorId],
     earlier: &BTreeMap<FirmId, Diagnosis>,
     later: &BTreeMap<FirmId, Diagnosis>,
 ) -> Assessment {
@@ -164,6 +166,8 @@ pub fn assess_network(
     let timer_ms = find_median(summaries.iter().map(|(_, it)| it.timer_ms));
     let commit_ms = find_median(summaries.iter().map(|(_, it)| it.commit_ms));
     let block_count = select_value(block_counts.into_iter(), faulty_count);
+    let [earlier_height, later_height] =
+        [earlier, later].map(|it| select_value(it.values().map(|it| it.height), faulty_count));
 
     let mut findings = Vec::new();
     let mut add = |node, (stage, problem, detail), is_excluded| {
@@ -191,9 +195,20 @@ pub fn assess_network(
             NodeId::Ledger(firm) if firms.contains(&firm) && !later.contains_key(&firm) => {
                 Some(("ordering", "unreachable", "it does not reply to this command".into()))
             }
+            // It lacks a block that `f + 1` nodes had at the start of the observation.
+            NodeId::Ledger(firm)
+                if let Some(own) = later.get(&firm).filter(|it| it.height < earlier_height) =>
+            {
+                let lag = later_height.saturating_sub(own.height);
+                let detail = format!("it is {lag} blocks behind; check its links to the other ledger nodes");
+                Some(("ordering", "lagging", detail))
+            }
             NodeId::Ledger(_) => (summary.is_slow || summary.is_excluded)
                 .then(|| ("ordering", "slow", "its proposals or its replies to probes are late".into())),
-            NodeId::Auditor(_) => summary.assess_auditor(timer_ms, commit_ms),
+            NodeId::Auditor(auditor) => summary.assess_auditor(timer_ms, commit_ms).or_else(|| {
+                let detail = "its heartbeats arrive, but the ledger has suspended it; check that gateways reach its port";
+                suspended.contains(&auditor).then(|| ("audit_acceptance", "suspended", detail.into()))
+            }),
             _ if summary.condition.is_some() => {
                 Some(("queue", "unreachable", "it has no connection to the ledger nodes".into()))
             }
@@ -208,7 +223,6 @@ pub fn assess_network(
 
 #[cfg(test)]
 mod tests {
-    use curlew_messages::genesis::AuditorId;
     use curlew_rules::MemberId;
 
     use super::*;
@@ -257,9 +271,43 @@ mod tests {
         };
         let [earlier, later] =
             [1, 2].map(|height| firms.iter().map(|&firm| create(height, firm)).collect());
-        let findings = assess_network(&firms, 3, &earlier, &later).findings;
+        let findings = assess_network(&firms, 3, &[], &earlier, &later).findings;
         assert!(findings.iter().all(|finding| finding.node == Some(subject)));
         findings.iter().map(|finding| (finding.stage, finding.problem)).collect()
+    }
+
+    #[test]
+    fn ledger_node_lags_if_it_lacks_a_block_that_four_had_at_the_start() {
+        let firms = Vec::from_iter((0..12).map(FirmId));
+        let create = |firm: FirmId, height| {
+            let (condition, is_slow, is_excluded, counters) = Default::default();
+            let node = NodeId::Ledger(FirmId(11));
+            let nodes = vec![NodeObservation { node, condition, is_slow, is_excluded, counters }];
+            (firm, Diagnosis { height, nodes })
+        };
+        for (last_height, expected) in [(99, &["lagging"][..]), (100, &[])] {
+            let [earlier, later] = [100, 103].map(|height| {
+                let get_height = |firm: FirmId| match firm.0 {
+                    0..3 => 1000 * height,
+                    11 => last_height,
+                    _ => height,
+                };
+                firms.iter().map(|&firm| create(firm, get_height(firm))).collect()
+            });
+            let findings = assess_network(&firms, 3, &[], &earlier, &later).findings;
+            assert_eq!(Vec::from_iter(findings.iter().map(|it| it.problem)), expected);
+        }
+    }
+
+    #[test]
+    fn suspended_auditor_is_named_although_its_heartbeats_are_timely() {
+        let (condition, is_slow, is_excluded, counters) = Default::default();
+        let node = NodeObservation { node: AUDITOR, condition, is_slow, is_excluded, counters };
+        let [earlier, later] =
+            [1, 2].map(|height| [(FirmId(0), Diagnosis { height, nodes: vec![node] })].into());
+        let findings = assess_network(&[FirmId(0)], 0, &[AuditorId(1)], &earlier, &later).findings;
+        let actual = Vec::from_iter(findings.iter().map(|it| (it.node, it.problem)));
+        assert_eq!(actual, [(Some(AUDITOR), "suspended")]);
     }
 
     #[test]

@@ -82,9 +82,13 @@ impl ReplicaContext<'_> {
         let is_barrier = matches!(request, Request::Synchronize);
         let barrier_id = if is_barrier { replicas.barrier.join_periodic_query() } else { 0 };
         let deadline_ms = now_ms + REQUEST_TIMEOUT_MS;
+        // Voids, lookups and advices add nothing to the queue of payments, so a full one leaves them capacity.
+        let max_count = match request {
+            Request::SubmitPayments(_) | Request::SubmitStatements(..) => MAX_PENDING_COUNT,
+            _ => 2 * MAX_PENDING_COUNT,
+        };
         let open = OpenRequest { id, request, deadline_ms, barrier_id, is_partly_queued: false };
-        if replicas.coordinator.item_count + replicas.forwarded.count_pending() > MAX_PENDING_COUNT
-        {
+        if replicas.coordinator.item_count + replicas.forwarded.count_pending() > max_count {
             return self.finish_request(open, Err(Rejection::Overloaded));
         }
         self.start_round(now_ms, open);

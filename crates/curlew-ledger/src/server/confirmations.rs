@@ -25,6 +25,7 @@ impl<H: Host> Server<H> {
         }
         if let Some(audience) = self.audiences.get_audience(height) {
             self.report_lateness(now_ms, &audience);
+            self.timers.handle_block(now_ms, audience.clone());
             self.heartbeats.handle_block(now_ms, audience);
             self.report_liveness(now_ms);
         }

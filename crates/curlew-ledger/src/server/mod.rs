@@ -17,6 +17,7 @@ mod replies;
 mod reporter;
 mod segments;
 mod slow_auditors;
+mod timers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use self::proof_queue::ProofQueue;
 pub use self::replies::collect_evidence;
 use self::reporter::Reporter;
 use self::slow_auditors::SlowAuditors;
+use self::timers::TimerMonitor;
 use crate::Audiences;
 use crate::audience::Audience;
 use crate::witness::{BatchTiming, WitnessInput};
@@ -79,6 +81,7 @@ pub struct Server<H> {
     proof_queue: Arc<ProofQueue>,
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
+    timers: TimerMonitor,
     slow_auditors: SlowAuditors,
     observations: Observations,
     lateness_reporter: Reporter<SlowNodes>,
@@ -102,6 +105,7 @@ impl<H: Host> Server<H> {
             host,
             audiences,
             heartbeats,
+            timers: TimerMonitor::new(firm, keystore.clone()),
             slow_auditors: SlowAuditors::default(),
             observations: Observations::default(),
             lateness_reporter: Reporter::new(firm, keystore, EntryBody::Lateness),
@@ -210,6 +214,8 @@ impl<H: Host> Server<H> {
 
     fn report_liveness(&mut self, now_ms: u64) {
         let report = self.heartbeats.poll_report(now_ms);
+        self.submit_report(report);
+        let report = self.timers.poll_report(now_ms);
         self.submit_report(report);
     }
 

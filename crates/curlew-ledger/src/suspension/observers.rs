@@ -27,7 +27,7 @@ impl<F> Observers<F> {
     }
 
     /// Records a `report` in the block at `height`, and returns whether it is new.
-    pub(super) fn add_report(&mut self, report: LivenessReport<F>, height: u64) -> bool {
+    pub(crate) fn add_report(&mut self, report: LivenessReport<F>, height: u64) -> bool {
         let is_new = (self.get_report(report.firm).0 + 1..height).contains(&report.height);
         if is_new {
             self.reports.insert(report.firm, (report.height, report.findings));
@@ -37,7 +37,7 @@ impl<F> Observers<F> {
 
     /// Returns the findings that count, and how many of them must agree: `2f + 1`. With `f + 1`, the
     /// Byzantine nodes and one honest node with a bad link could suspend any auditor.
-    pub(super) fn list_findings(&self, network: &Network) -> (Vec<&F>, usize) {
+    pub(crate) fn list_findings(&self, network: &Network) -> (Vec<&F>, usize) {
         let findings = Vec::from_iter(list_observers(network).map(|it| self.get_report(it.0).1));
         let faulty_count = findings.len() - get_witness_quorum(findings.len());
         (findings, 2 * faulty_count + 1)

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curlew_messages::Network;
+use curlew_messages::block::{Event, SkippableEvent};
 use curlew_messages::genesis::{AuditorId, FirmId, MAX_AUDITOR_COUNT};
 use curlew_messages::lateness::SlowNodes;
 use curlew_messages::liveness::{Condition, LivenessReport, list_observers};
@@ -142,7 +143,15 @@ impl Suspensions {
             report.findings.auditors.retain(|id| usize::from(id.0) < MAX_AUDITOR_COUNT);
             Arc::make_mut(&mut self.slowness).observers.add_report(report, now.height);
         }
-        let auditors = self.slowness.select_auditors(network, &self.states, now);
+        let mut auditors = self.slowness.select_auditors(network, &self.states, now);
+        if network.protocol().limits_slow_auditors {
+            // Members can delay their deals to anyone, so this is their evidence too.
+            let mut remaining = 0..self.count_remaining_accusations(network);
+            auditors.sort_by_key(|&auditor| !self.slowness.auditors.contains(auditor));
+            auditors.retain(|auditor| {
+                self.states[usize::from(auditor.0)].is_accused() || remaining.next().is_some()
+            });
+        }
         let leaders = self.slowness.select_leaders(network, now);
         let Slowness { auditors: suspended, leaders: skipped, .. } = &*self.slowness;
         if auditors.len() + leaders.len() + suspended.iter().count() + skipped.iter().count() > 0 {
@@ -151,11 +160,23 @@ impl Suspensions {
             slowness.leaders.set_nodes(&leaders, now);
         }
     }
+
+    /// Returns the event that names the auditors that are suspended only as slow, if there are any.
+    pub(crate) fn announce_slow_auditors(&self, network: &Network) -> Option<Event> {
+        let slow =
+            Vec::from_iter(self.slowness.auditors.iter().filter(|&it| !self.is_suspended(it)));
+        (network.protocol().announces_slow_auditors && !slow.is_empty())
+            .then(|| SkippableEvent::SlowAuditors(slow).into())
+    }
 }
 
 impl crate::Ledger {
-    /// Returns the firms whose views the ledger nodes nullify at once.
+    /// Returns the firms whose views the ledger nodes nullify at once. There are none while a batch waits
+    /// for further proposers, since the others may be too few to let it expire.
     pub fn list_skipped_leaders(&self) -> BTreeSet<FirmId> {
+        if self.network.protocol().lifts_exclusions && self.state.awaits_proposers(&self.network) {
+            return BTreeSet::new();
+        }
         self.state.suspensions.slowness.leaders.iter().collect()
     }
 }

@@ -6,7 +6,7 @@ use curlew_derive::Tagged;
 use serde::{Deserialize, Serialize};
 
 use super::Event;
-use crate::codec;
+use crate::{AuditorId, codec};
 
 /// An event that a gateway need not know. A later release may add variants while members lag.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Tagged)]
@@ -15,6 +15,9 @@ pub enum SkippableEvent {
     /// The hash of the ledger's state. Only the results of ledger nodes with equal states agree on it.
     #[tag(0)]
     StateDigest(Digest),
+    /// The auditors of the header's `suspended` that run and have no penalty, but are slow.
+    #[tag(65, V5)]
+    SlowAuditors(Vec<AuditorId>),
     /// The batches that the ledger has ordered since the version started.
     #[cfg(feature = "next-protocol")]
     #[tag(127, V6)]

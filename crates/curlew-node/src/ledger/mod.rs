@@ -184,6 +184,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     })?
 }
 
+/// An idle ledger makes a block each second.
+const STALL_TIMEOUT_MS: u64 = 5000;
+
 async fn report_status(
     consensus: Handle,
     network: watch::Receiver<Arc<Network>>,
@@ -191,6 +194,7 @@ async fn report_status(
     mut monitor: Monitor,
 ) {
     let (clock, mut is_unprepared) = (Clock::start(), false);
+    let (mut height, mut progress_ms) = (0, 0);
     loop {
         let status = consensus.get_status();
         let versions = network.borrow().versions();
@@ -222,6 +226,15 @@ async fn report_status(
                 Err("the node has yet to restore past blocks, segments or policies")
             }
             _ => Ok(()),
+        };
+        if std::mem::replace(&mut height, status.height) != status.height || readiness.is_err() {
+            progress_ms = clock.now_ms();
+        }
+        let readiness = match clock.now_ms() - progress_ms < STALL_TIMEOUT_MS {
+            true => readiness,
+            false => {
+                Err("the ledger makes no blocks, so it may lack a quorum; see `curlew diagnose`")
+            }
         };
         let samples = vec![
             Sample::from_height(status.height),

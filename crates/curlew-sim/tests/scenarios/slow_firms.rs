@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
+use curlew_ledger::Ledger;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::lateness::{SlowNodes, get_margin_ms};
@@ -11,7 +12,9 @@ use curlew_messages::liveness::LivenessReport;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
-use curlew_sim::{Config, DiskState, Fault, LinkConditions, Load, PausePattern, Simulation};
+use curlew_sim::{
+    Config, DiskState, Fault, Fixture, LinkConditions, Load, PausePattern, Simulation,
+};
 
 use crate::ledger::Chain;
 use crate::liveness::create_reports;
@@ -102,6 +105,18 @@ fn ten_firms_stay_eligible_and_at_most_three_leaders_are_skipped() {
 }
 
 #[test]
+fn slow_auditors_count_toward_the_limit_of_the_members_evidence() {
+    let fixture = Fixture::new(&create_config(2));
+    let mut chain = Chain { ledger: Ledger::new(fixture.network.clone()), fixture, height: 0 };
+    chain.execute_block(50, &[]);
+    for (slow, expected) in [(&[20][..], &[20][..]), (&[0, 2, 4, 6, 8, 10, 20], &[0, 2, 20])] {
+        let reports = create_slow_reports(&chain, 0..12, slow, &[]);
+        let suspended = chain.execute_block(50, &reports).header.suspended;
+        assert_eq!(Vec::from_iter(suspended.iter().map(|it| it.0)), expected);
+    }
+}
+
+#[test]
 fn throttled_firm_is_excluded_until_it_recovers() {
     let mut simulation = start_simulation(create_config(2));
     let nodes = simulation.list_firm_nodes(SLOW_FIRM);
@@ -171,14 +186,7 @@ fn list_throttle_phases_ms() -> impl Iterator<Item = u64> {
 }
 
 #[test]
-fn throttled_auditor_on_an_idle_network_is_found_slow_at_some_phase() {
-    let config = find_config_without_drift();
-    assert!(list_throttle_phases_ms().any(|it| is_throttled_auditor_diagnosed(&config, it)));
-}
-
-#[test]
-#[should_panic(expected = "no diagnosis names the auditor at phases_ms")]
-fn known_issue_throttled_auditor_on_an_idle_network_is_found_slow_at_every_phase() {
+fn throttled_auditor_on_an_idle_network_is_found_slow_at_every_phase() {
     let config = find_config_without_drift();
     let is_missed = |&phase_ms: &u64| !is_throttled_auditor_diagnosed(&config, phase_ms);
     let phases_ms = Vec::from_iter(list_throttle_phases_ms().filter(is_missed));

@@ -8,10 +8,12 @@ use curlew_messages::block::Event;
 use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::evidence::Evidence;
+use curlew_messages::liveness::LivenessReport;
 use curlew_messages::maintenance::{Motion, VoidWindow};
 use curlew_messages::message::Message;
+use curlew_messages::timers::ExpiredTimers;
 use curlew_messages::void::{VoidRequest, VoidTerms};
-use curlew_messages::{IndexSet, codec};
+use curlew_messages::{FirmId, IndexSet, codec};
 use curlew_rules::{
     Currency, LimitRow, MemberId, PaymentRecord, Policy, PublicTerms, SettlementDate, SizeClass,
     StatementPart, TransactionKind,
@@ -365,7 +367,26 @@ fn ledger_voids_only_own_payments_once_and_within_the_window() {
     assert_eq!(request_void(&mut chain, MEMBER, &[0, 2, 3]), [0]);
     assert_eq!(request_void(&mut chain, MEMBER, &[0]), [0; 0]);
     chain.advance_time(&[1000; 20]);
+    report_expiry(&mut chain, 0..4);
     assert_eq!(request_void(&mut chain, MEMBER, &[1]), [0; 0]);
+}
+
+/// Executes the reports of `firms` that every earlier window has passed on their clocks.
+fn report_expiry(chain: &mut Chain, firms: std::ops::Range<u8>) {
+    let (height, duration_ms) = (chain.height, VoidWindow::default().0);
+    let findings = ExpiredTimers([(duration_ms, height)].into());
+    let create = |firm| LivenessReport { firm: FirmId(firm), height, findings: findings.clone() };
+    execute_entries(chain, firms.map(create).map(EntryBody::Timers));
+}
+
+#[test]
+fn window_needs_both_its_ledger_time_and_four_reports() {
+    for (second_count, firms) in [(20, 0..3), (14, 0..12)] {
+        let mut chain = order_voidable_batch();
+        chain.advance_time(&vec![1000; second_count]);
+        report_expiry(&mut chain, firms);
+        assert_eq!(request_void(&mut chain, MEMBER, &[1]), [1]);
+    }
 }
 
 #[test]

@@ -50,18 +50,19 @@ pub async fn run_diagnose(arguments: DiagnoseArguments, format: Format) -> anyho
     let (session, spinner) =
         (reader.session_mut(), progress::create_spinner("observing the network"));
     let earlier = fetch_diagnoses(session, CONNECTION_DELAY).await;
+    let mut suspended = session.header().suspended.clone();
     let later = fetch_diagnoses(session, Duration::from_secs(arguments.duration.into())).await;
     drop(spinner);
+    suspended.extend(&session.header().suspended);
     ensure!(later.keys().any(|firm| earlier.contains_key(firm)), "no ledger node replies");
     let network = session.network();
     let firms = Vec::from_iter(network.firms());
     let Assessment { block_count, acknowledgement_ms, commit_ms, findings } =
-        assess_network(&firms, network.max_faulty_firm_count(), &earlier, &later);
+        assess_network(&firms, network.max_faulty_firm_count(), &suspended, &earlier, &later);
     let columns = ["party", "node", "stage", "problem", "excluded", "detail"];
     let mut writer = RowWriter::open_stdout(format, &columns)?;
     for Finding { node, stage, problem, detail, is_excluded } in &findings {
-        let is_suspended =
-            matches!(node, Some(NodeId::Auditor(it)) if session.header().suspended.contains(it));
+        let is_suspended = matches!(node, Some(NodeId::Auditor(it)) if suspended.contains(it));
         writer.write_row(&[
             node.map(|node| get_party_name(network, node)).as_deref().into(),
             node.map(|node| network.get_name(node)).as_deref().into(),

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use clap::Args;
-use curlew_client::api::{HolderCounts, TransactionHolders};
-use curlew_messages::AuditorId;
+use curlew_client::api::{HolderCounts, TimeRange, TransactionHolders};
+use curlew_messages::{AuditorId, NodeId};
 use curlew_operator::ledger_reader::LedgerReader;
 
 use super::arguments::{Source, TargetArguments};
@@ -16,7 +16,7 @@ use crate::output::{Format, print_object};
 pub struct HolderArguments {
     #[command(flatten)]
     target: TargetArguments,
-    /// An auditor to count as lost, besides a local cluster's stopped ones; repeat it for several
+    /// An auditor to count as lost, besides the stopped ones; repeat it for several
     #[arg(long, value_name = "AUDITOR", value_delimiter = ',')]
     unavailable: Vec<String>,
     /// Show the holders of this transaction instead of the counts
@@ -27,13 +27,8 @@ pub struct HolderArguments {
 pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::Result<()> {
     let HolderArguments { target, mut unavailable, position } = arguments;
     let named_count = unavailable.len();
-    let source = target.open_source().await?;
-    if let Source::Gateways(gateways) = &source
-        && let Some(cluster) = gateways.cluster()
-    {
-        let stopped_auditors = cluster.list_stopped_nodes(Role::Auditor)?;
-        unavailable.extend(stopped_auditors.into_iter().map(|node| node.name));
-    }
+    let mut source = target.open_source().await?;
+    unavailable.extend(list_stopped_auditors(&mut source).await?);
     if let Some(position) = position {
         let mut holders = fetch_holders(source, position, &unavailable[..named_count]).await?;
         holders.live_holders.retain(|name| !unavailable.contains(name));
@@ -46,6 +41,29 @@ pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::
         Source::Ledger(reader) => count_holders(*reader, &unavailable).await?,
     };
     Ok(print_object(format, &counts)?)
+}
+
+/// Returns the names of the auditors that do not run, as far as `source` can tell. One that is suspended
+/// and runs still serves its shares.
+async fn list_stopped_auditors(source: &mut Source) -> anyhow::Result<Vec<String>> {
+    Ok(match source {
+        Source::Gateways(gateways) if let Some(cluster) = gateways.cluster() => {
+            cluster.list_stopped_nodes(Role::Auditor)?.into_iter().map(|node| node.name).collect()
+        }
+        Source::Gateways(gateways) => {
+            let reader = gateways.wait_for_reader().await?;
+            let firms = reader.get_overview(TimeRange::default()).await?.firms;
+            let auditors = firms.into_iter().flat_map(|firm| firm.auditors);
+            auditors.filter(|node| !node.is_connected).map(|node| node.name).collect()
+        }
+        Source::Ledger(reader) => {
+            let query = reader
+                .session_mut()
+                .retry_query(|it| async move { it.client.fetch_silent_auditors().await });
+            let silent = query.await.into_iter();
+            silent.map(|auditor| reader.network().get_name(NodeId::Auditor(auditor))).collect()
+        }
+    })
 }
 
 /// Fails unless each of `names` is an auditor.

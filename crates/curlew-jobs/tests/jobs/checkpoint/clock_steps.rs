@@ -1,6 +1,7 @@
 //! A step of the attested time of over a day cuts off no date until it is confirmed.
 
 use curlew_api::DayStatus::{self, Closed, Open, OutsideWindow};
+use curlew_api::RefusalReason;
 use curlew_messages::FirmId;
 use curlew_messages::maintenance::day::{Group, WallTime};
 use curlew_messages::maintenance::{DayWindows, Motion};
@@ -131,6 +132,35 @@ fn step_confirms_itself_after_its_excess_over_a_day_unless_another_follows() {
 }
 
 #[test]
+fn steps_of_under_a_day_add_up() {
+    // With the second size, the step that their sum starts has a short wait, which the later ones lengthen.
+    for step_seconds in [23 * 3600, 12 * 3600 + 45] {
+        let mut harness = start_with_payment(create_clock_config(None));
+        let start = WallTime::from_date(DATE, 12 * 60);
+        for count in 1..=32 {
+            harness.simulation.attest_time(WallTime(start.0 + count * step_seconds));
+            harness.run_for(5000);
+            assert_eq!(has_step(&harness), count > 1, "step {count} of {step_seconds} s");
+        }
+        set_clocks(&mut harness, 0);
+        assert_eq!((get_status(&harness, 0), has_step(&harness)), (Open, false));
+        harness.pay([(GROUP, 1, 1)]);
+    }
+}
+
+#[test]
+fn sum_of_the_steps_falls_with_ledger_time() {
+    let mut harness = start_with_payment(create_clock_config(None));
+    let start = WallTime::from_date(DATE, 12 * 60);
+    for elapsed_seconds in [100, 100 + 150 + 24 * 3600 - 20] {
+        harness.simulation.attest_time(WallTime(start.0 + elapsed_seconds));
+        harness.run_for(2000);
+        assert!(!has_step(&harness));
+        harness.run_for(148_000);
+    }
+}
+
+#[test]
 fn three_firms_start_no_step() {
     let mut harness = start_with_payment(create_clock_config(Some(DAY_MINUTES)));
     for time in [0, u64::MAX].map(WallTime) {
@@ -167,4 +197,23 @@ fn network_that_an_earlier_version_has_left_ahead_takes_payments_again() {
     decide_motion(&mut harness.simulation, &Motion::ConfirmDate(get_date(1))).unwrap();
     harness.run_for(2000);
     assert_eq!([1, 400].map(|it| get_status(&harness, it)), [Open, OutsideWindow]);
+}
+
+#[test]
+#[should_panic(expected = "the groups of the wrong time fill the limit")]
+fn known_issue_groups_of_a_wrong_time_leave_their_member_its_limit() {
+    // With this many members, each has 64 groups.
+    let mut harness = start_with_payment(Config { member_count: 160, ..create_clock_config(None) });
+    for (day_offset, group_count) in [(400, 31), (800, 31), (1200, 1)] {
+        set_clocks(&mut harness, day_offset);
+        harness.pay((0..group_count).map(|index| (get_group(day_offset + index), 1, 1)));
+    }
+    set_clocks(&mut harness, 0);
+    let index = harness.submit_payment(get_group(1), 1, 1);
+    harness.run_for(2000);
+    let reason = harness.simulation.get_state(index).and_then(|state| state.get_refusal_reason());
+    assert!(
+        reason != Some(RefusalReason::GroupLimit),
+        "the groups of the wrong time fill the limit"
+    );
 }

@@ -85,6 +85,7 @@ impl From<Days> for super::Days {
             days.calendar.phases.insert(date, Phase::CutOff);
             let progress = Progress {
                 phase_start_ms: 0,
+                statement_window: None,
                 phase_start_position,
                 is_close_requested: true,
                 currency_count,

@@ -45,6 +45,7 @@ impl From<State> for crate::State {
             clock: old.clock,
             next_position: old.next_position,
             proposals: old.proposals,
+            timers: Default::default(),
             members: old.members.into_iter().map(Into::into).collect(),
             batches: old
                 .batches

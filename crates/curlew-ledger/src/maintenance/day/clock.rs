@@ -2,6 +2,7 @@
 //!
 //! A stop of several days and clocks that are as far ahead look alike. Both change the *offset* between the
 //! clocks and ledger time. A change of over a day is a [`Step`], and the confirmed time waits for its end.
+//! Smaller forward changes add up, and their sum falls by a second in each second.
 
 use std::collections::BTreeMap;
 
@@ -58,6 +59,21 @@ pub(super) struct WallClock {
     offset: Offset,
     #[serde(with = "curlew_messages::codec::since_v4")]
     step: Option<Step>,
+    /// The confirmed ledger time at which the sum of the recent forward changes of `offset` has fallen to 0.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    recovery_ms: u64,
+    /// Of `step`, unless it has started before protocol version 5.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    step_start: Option<StepStart>,
+}
+
+/// The first block of a [`Step`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct StepStart {
+    offset: Offset,
+    confirmed_ms: u64,
+    /// The sum of the forward changes before the step.
+    recent_seconds: u64,
 }
 
 impl WallClock {
@@ -100,9 +116,19 @@ impl WallClock {
         };
         // It takes a quorum to move the offset in either direction.
         let offset = self.offset.max(min_offset).min(max_offset);
-        let excess_seconds = compute_excess_seconds(self.offset, offset);
+        let sums_steps = network.protocol().sums_clock_steps;
+        let recent_seconds = match self.step_start {
+            Some(start) => start.recent_seconds,
+            None => self.recovery_ms.saturating_sub(now.confirmed_ms) / 1000,
+        };
+        let base = self.offset - if offset > self.offset { recent_seconds.into() } else { 0 };
+        let excess_seconds = compute_excess_seconds(base, offset);
         if excess_seconds == 0 {
-            self.step = None;
+            (self.step, self.step_start) = (None, None);
+            if sums_steps && offset > self.offset {
+                let change_ms = 1000 * (offset - self.offset) as u64;
+                self.recovery_ms = self.recovery_ms.max(now.confirmed_ms) + change_ms;
+            }
             self.time = Some(time.max(earliest));
             // Neither goes back with the clocks, so their return is no step.
             self.offset = offset.max(compute_offset(time, now).min(self.offset));
@@ -110,11 +136,26 @@ impl WallClock {
         }
         let ongoing = self.step.filter(|step| compute_excess_seconds(step.offset, offset) == 0);
         let wait_ms = 1000 * excess_seconds.min(MAX_STEP_WAIT_SECONDS);
-        let end_ms = ongoing.map_or(now.confirmed_ms + wait_ms, |step| step.end_ms);
+        let mut end_ms = ongoing.map_or(now.confirmed_ms + wait_ms, |step| step.end_ms);
+        if sums_steps {
+            // Further changes lengthen the wait, and start it again once they exceed a day.
+            let start = self.step_start.filter(|it| compute_excess_seconds(it.offset, offset) == 0);
+            let start = start.unwrap_or(StepStart {
+                offset,
+                confirmed_ms: now.confirmed_ms,
+                recent_seconds,
+            });
+            (self.step_start, end_ms) = (Some(start), start.confirmed_ms + wait_ms);
+        }
         let time = if offset > self.offset { earliest } else { latest };
         self.step = Some(Step { time, offset, end_ms });
         if now.confirmed_ms >= end_ms {
+            let is_forward = offset > self.offset;
             self.confirm_step();
+            if sums_steps && is_forward {
+                // The wait has covered only the excess.
+                self.recovery_ms = now.confirmed_ms + 1000 * MAX_OFFSET_CHANGE_SECONDS;
+            }
         }
     }
 
@@ -122,6 +163,7 @@ impl WallClock {
     pub(super) fn confirm_step(&mut self) {
         if let Some(step) = self.step.take() {
             (self.time, self.offset) = (Some(step.time), step.offset);
+            (self.step_start, self.recovery_ms) = (None, 0);
         }
     }
 

@@ -9,6 +9,7 @@ mod group;
 mod members;
 mod phases;
 mod planning;
+mod statement_window;
 #[cfg(test)]
 mod tests;
 #[path = "../../compat/v1/day.rs"]

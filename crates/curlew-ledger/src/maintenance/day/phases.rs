@@ -9,6 +9,7 @@ use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
 use super::Days;
+use super::statement_window::StatementWindow;
 use crate::maintenance::{Context, MainPath};
 
 /// The most statements that a member owes at once, over all dates. It exceeds the number of currencies,
@@ -18,8 +19,8 @@ pub(super) const MAX_OWED_STATEMENT_COUNT: usize = 224;
 /// A date from its cut-off until its final verdicts.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// When the date entered its phase, in the confirmed ledger time, which Byzantine proposers
-    /// cannot advance.
+    /// When the date entered its phase, in the confirmed ledger time. It times a statement window that
+    /// has started before protocol version 5.
     pub(super) phase_start_ms: u64,
     /// The transactions of the date's earlier phases lie below this position.
     pub(super) phase_start_position: u64,
@@ -31,6 +32,9 @@ pub(super) struct Progress {
     /// the policy in force do.
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) policy: Option<PolicyId>,
+    /// Present in [`Phase::TotalsFixed`].
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) statement_window: Option<StatementWindow>,
 }
 
 impl Days {
@@ -214,8 +218,12 @@ impl Days {
     }
 
     fn get_remaining_window_ms(&self, main_path: &MainPath<'_>, date: SettlementDate) -> u64 {
-        let elapsed_ms = main_path.now.confirmed_ms - self.progress[&date].phase_start_ms;
-        self.windows.unwrap_or_default().statement_window_ms.saturating_sub(elapsed_ms)
+        let Progress { statement_window, phase_start_ms, .. } = &self.progress[&date];
+        let duration_ms = self.windows.unwrap_or_default().statement_window_ms;
+        match statement_window {
+            Some(window) => window.get_remaining_ms(duration_ms, main_path.now),
+            None => duration_ms.saturating_sub(main_path.now.confirmed_ms - phase_start_ms),
+        }
     }
 
     /// A statement that version 1 accepted before the totals were fixed counts at the close. It is
@@ -240,6 +248,9 @@ impl Days {
         let progress = self.progress.entry(date).or_default();
         progress.phase_start_ms = context.now.confirmed_ms;
         progress.phase_start_position = context.next_position;
+        let has_timer = matches!(event, DayEvent::TotalsFixed(..))
+            && context.network.protocol().has_window_timers;
+        progress.statement_window = has_timer.then(|| StatementWindow::new(context.now));
         self.emit_event(context, event);
     }
 

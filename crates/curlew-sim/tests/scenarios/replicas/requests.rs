@@ -92,6 +92,11 @@ fn overload_states_that_nothing_is_queued_only_if_no_other_owner_takes_part() {
     );
     let lookup = look_up_record(&mut simulation, REPLICAS[0], &first);
     assert_eq!(lookup, Ok(Response::Found(Some(PaymentState::Pending))));
+    // The process that has coordinated the fillers still takes the requests that queue no payment.
+    assert_eq!(look_up_record(&mut simulation, REPLICAS[2], &first), lookup);
+    let void = Request::VoidPayments(vec![tag_payment(&simulation, &first).id_tag]);
+    let result = simulation.execute_request(REPLICAS[2], void);
+    assert_eq!(result, Ok(Response::Voided(vec![PaymentState::Pending])));
 }
 
 #[test]
