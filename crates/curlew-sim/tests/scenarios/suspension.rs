@@ -53,6 +53,7 @@ fn restart_under_load_gets_no_penalty_from_version_4_on() {
             sender.as_replica().is_none() || recipient != NodeId::Auditor(auditor)
         });
         simulation.end_fault(crash);
+        assert!(simulation.run_until(5000, |it| get_suspended(it).is_empty()));
         run_workload(&mut simulation, 3);
         simulation.run_for(4000);
         assert_eq!(get_suspended(&simulation) == [auditor], is_penalized, "{genesis_version}");
