@@ -123,7 +123,7 @@ fn list_write_offs(
                 MaintenanceEvent::WrittenOff(set) => {
                     positions.extend(set.iter_range(range.clone()))
                 }
-                // Only a transaction that a checkpoint needs can be written off.
+                // A later write-off is of a stranded row. If the ledger forgets one, it lists that row again.
                 MaintenanceEvent::Checkpointed(it) if it.kept_flow_start >= range.end => {
                     return Ok(positions);
                 }

@@ -13,7 +13,7 @@ use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk};
 use crate::error::Result;
 use crate::testing::{OWNER, generate_archive_record, generate_open_record, scan_rows};
 use crate::vault::{Change, MemoryVault, Vault};
-use crate::{CorruptionKind, Recovery, ShareStore};
+use crate::{CorruptionKind, Recovery, ShareStore, Store};
 
 const BATCH_SIZE: u64 = 16;
 
@@ -177,5 +177,39 @@ fn failures_and_power_loss_lose_no_committed_flow() {
         store.vault().apply(1, &[Change::DropFlows(end)]).unwrap();
         store.flush().unwrap();
         assert_eq!(list_intake_paths(&disk).len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn archived_part_of_an_open_batch_is_durable_and_its_erasure_lasts() {
+    let create_part = |indices: std::ops::Range<usize>| {
+        let rng = &mut StdRng::seed_from_u64(0);
+        generate_archive_record(rng, 1, indices.collect(), 40, &SizeClass::ALL[..1])
+    };
+    // The same seed gives the first part the shares of the whole record.
+    let (part, remainder) = (create_part(0..8), create_part(8..16));
+    for is_remainder_durable in [false, true] {
+        let (disk, model) = (SimulatedDisk::default(), MemoryVault::new(OWNER));
+        let (mut store, _) = open_store(&disk).unwrap();
+        put_batch(&mut store, 0).and_then(|()| store.commit()).unwrap();
+        store.archive_part(0, &part).unwrap();
+        model.insert_batch(0, &part).unwrap();
+        assert!(has_rows_of(&open_store(&disk.copy_disk()).unwrap().0, &model));
+        if is_remainder_durable {
+            store.put(0, &generate_open_record(&remainder)).unwrap();
+            assert_eq!(store.flush().unwrap(), []);
+        }
+        for vault in [&**store.vault() as &dyn Vault, &model] {
+            vault.apply(1, &[Change::Erase(0..4)]).unwrap();
+        }
+        let (mut store, recovery) = open_store(&disk.copy_disk()).unwrap();
+        assert_eq!(recovery.open_items.len(), 1);
+        if !is_remainder_durable {
+            store.archive_part(0, &part).unwrap();
+        }
+        store.archive_batch(0, &remainder).unwrap();
+        model.insert_batch(0, &remainder).unwrap();
+        assert_eq!(store.flush().unwrap(), []);
+        assert!(has_rows_of(&store, &model), "is_remainder_durable is {is_remainder_durable}");
     }
 }

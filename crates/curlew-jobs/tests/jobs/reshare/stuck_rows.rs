@@ -1,5 +1,6 @@
 //! A row that cannot move holds up no other row, and no loss outlasts it.
 
+use curlew_indexer::holder_reports::count_holders;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{
     Departure, DiskFinding, LostTransaction, MaintenanceEvent, Motion, RetirementWait, Schedule,
@@ -183,4 +184,20 @@ fn loss_ends_with_the_write_off_of_stranded_rows_that_no_checkpoint_needs() {
     assert!(status.campaigns.iter().all(|it| it.stranded_count == 0), "{:?}", status.campaigns);
     // The history checker compares the daily verdicts with those of all payments.
     assert_eq!(simulation.finish().violations, []);
+}
+
+#[test]
+#[should_panic(expected = "written-off payments count as having too few holders")]
+fn known_issue_write_off_ends_the_alert_for_too_few_holders() {
+    let (mut simulation, _) = start_with_stranded_rows(curlew_messages::genesis::GENESIS_VERSION);
+    let stranded = list_unrepaired(&simulation);
+    write_off(&mut simulation, &stranded).unwrap();
+    simulation.run_for(10_000);
+    let (index, lost) = (simulation.get_index(MemberId(0)), Default::default());
+    let counts = count_holders(&index, None, simulation.network(), &lost, false).unwrap();
+    assert_eq!(
+        counts.range(..4).count(),
+        0,
+        "written-off payments count as having too few holders"
+    );
 }
