@@ -27,6 +27,8 @@ _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.5
 # 64 kbit/s. A slower link takes several attempts, each with twice the time.
 _MIN_UPLOAD_BYTES_PER_S = 8000
+# 500 kbit/s, for the first attempt of an urgent call at each of several processes.
+_URGENT_UPLOAD_BYTES_PER_S = 62_500
 # The silence before a probe. It exceeds the time for which a process holds a submission or a void.
 _PROBE_DELAY_S = 1.25
 _SOLE_PROBE_DELAY_S = 5.0
@@ -93,7 +95,7 @@ class RetryLoop:
         is_urgent: bool = False,
     ) -> None:
         self.transport, self.silence_s, self.is_strict = transport, silence_s, is_strict
-        self._timeout_s, self._is_urgent = timeout_s, is_urgent
+        self._timeout_s, self.is_urgent = timeout_s, is_urgent
         self.deadline = time.monotonic() + timeout_s
         self._delay_s = _MIN_RETRY_DELAY_S
         # Those since the last progress.
@@ -126,7 +128,7 @@ class RetryLoop:
         # The next process may have a result at once, but the processes share their load.
         if isinstance(error, _TransientStatusError) and (
             len(self.transport.endpoints) == 1
-            or (error.status == 429 and not self._is_urgent)
+            or (error.status == 429 and not self.is_urgent)
         ):
             retry_after_s = error.retry_after_s
         self._failure_count += 1
@@ -210,6 +212,8 @@ class Attempt:
         loop, start = self._loop, time.monotonic()
         probe_delay_s = _PROBE_DELAY_S if self._others else _SOLE_PROBE_DELAY_S
         probe_time, upload_s = start + probe_delay_s, 0.0
+        is_urgent = loop.is_urgent and self._others and self._timeout_factor == 1
+        rate = _URGENT_UPLOAD_BYTES_PER_S if is_urgent else _MIN_UPLOAD_BYTES_PER_S
         check: LivenessCheck | None = None
         with ExitStack() as checks:
             while (event := self._exchanges[-1].poll_event(_POLL_INTERVAL_S)) is None:
@@ -217,7 +221,7 @@ class Attempt:
                 if is_head:
                     # Later requests share the link, so they can extend the wait.
                     byte_count = loop.transport.upload_byte_count
-                    upload_s = max(upload_s, byte_count / _MIN_UPLOAD_BYTES_PER_S)
+                    upload_s = max(upload_s, byte_count / rate)
                 transfer_end = start + upload_s * factor if is_head else math.inf
                 end = max(loop.deadline, self._min_end)
                 if now >= end and (loop.is_strict or now >= transfer_end):

@@ -24,6 +24,8 @@ use crate::transport::{Pools, RequestBody, Transport};
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 /// 64 kbit/s. A slower link takes several attempts, each with twice the time.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 8000.0;
+/// 500 kbit/s.
+const URGENT_UPLOAD_BYTES_PER_SECOND: f64 = 62_500.0;
 
 pub(crate) struct Attempt {
     transport: Arc<Transport>,
@@ -35,6 +37,8 @@ pub(crate) struct Attempt {
     timeout_factor: u32,
     /// The time at which a request fails with [`ClientError::Timeout`], unless its upload may be in progress.
     pub deadline: Option<Instant>,
+    /// Whether a wait for a very slow upload costs more than its repetition at another process.
+    pub is_urgent: bool,
     has_expired: AtomicBool,
     has_success_response: AtomicBool,
 }
@@ -85,6 +89,7 @@ impl Attempt {
             silence_timeout,
             timeout_factor,
             deadline: None,
+            is_urgent: false,
             has_expired: false.into(),
             has_success_response: false.into(),
         }
@@ -200,6 +205,10 @@ impl Attempt {
     async fn wait_for_expiry(&self, start: Instant, is_request: bool) -> bool {
         let silence_end = start + self.silence_timeout * self.timeout_factor;
         let deadline = self.deadline.filter(|&deadline| deadline < silence_end);
+        let upload_rate = match self.is_urgent && self.timeout_factor == 1 {
+            true => URGENT_UPLOAD_BYTES_PER_SECOND,
+            false => MIN_UPLOAD_BYTES_PER_SECOND,
+        };
         let mut awaited_byte_count = None;
         // Later requests share the link, so they can extend the wait.
         loop {
@@ -211,8 +220,7 @@ impl Attempt {
                 return deadline.is_some();
             }
             awaited_byte_count = Some(byte_count);
-            let upload_time =
-                Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+            let upload_time = Duration::from_secs_f64(byte_count as f64 / upload_rate);
             let upload_end = start + upload_time * self.timeout_factor;
             sleep_until(match deadline {
                 Some(deadline) => deadline.max(upload_end),

@@ -71,6 +71,8 @@ pub(crate) struct RetryLoop {
     silence_timeout: Duration,
     timeout: CallTimeout,
     deadline: Option<Instant>,
+    /// See [`Attempt::is_urgent`].
+    pub is_urgent: bool,
     /// The attempt that has had no failure.
     attempt: Option<Attempt>,
     round: Round,
@@ -107,6 +109,7 @@ impl RetryLoop {
             silence_timeout,
             timeout,
             deadline: None,
+            is_urgent: false,
             attempt: None,
             round: Round::default(),
             backoff: Default::default(),
@@ -139,6 +142,7 @@ impl RetryLoop {
                 self.attempt = Some(self.start_attempt());
             }
             let attempt = self.attempt.as_mut().expect("it was just started");
+            attempt.is_urgent = self.is_urgent;
             attempt.deadline =
                 self.deadline.filter(|_| matches!(self.timeout, CallTimeout::Total(_)));
             match operation.advance(attempt).await {

@@ -42,6 +42,7 @@ impl Client {
         let timeout = CallTimeout::Total(timeout);
         let mut retry_loop =
             RetryLoop::new(&self.transport, Routing::Sticky, SILENCE_TIMEOUT, timeout);
+        retry_loop.is_urgent = self.count_gateways() > 1;
         retry_loop.run_operation(&mut fetch).await
     }
 }

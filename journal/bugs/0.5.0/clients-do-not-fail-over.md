@@ -21,8 +21,11 @@ A silent request starts a probe of `/health` on another connection, and leaves i
 The first plan gave every read the 120 s of the Python client. Then each command would hang that long in a ledger stall, where a 503 is the answer. So a read ends
 15 s after its first failed round, and after 1 s at a gateway that has just said that it lacks the ledger.
 
+A process can also answer probes and hold a void, as one does whose shard's owner lags. The [allowance for an upload](slow-uploads-are-abandoned.md) first kept 300 payments there for 10 s,
+so a void's first round assumes 500 kbit/s.
+
 **Cost.** A second connection to each process while a request waits, and two probes a second with replicas. A command reports a stopped gateway after 15 s instead of at once.
 A connection that silently loses its packets while its process answers on others is left after 20 s instead of 1.6 s, except by a void.
 A submission that waits is repeated every 30 s.
 
-**Tests.** `client_faults`. With the executable of 0.4.0, 16 of the 19 rows of the commands fail.
+**Tests.** `client_faults`. With the executable of 0.4.0, 16 of the first 19 rows of the commands fail.

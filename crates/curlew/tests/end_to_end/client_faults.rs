@@ -23,7 +23,7 @@ const OPEN_DATE: &str = "2027-01-08";
 const LARGE_PAYMENT_COUNT: usize = 1000;
 
 /// Each fault, and whether a second URL works.
-const FAULTS: [(Fault, bool); 19] = [
+const FAULTS: [(Fault, bool); 20] = [
     (Fault::Status(408), false),
     (Fault::Status(429), false),
     (Fault::Status(500), false),
@@ -38,6 +38,7 @@ const FAULTS: [(Fault, bool); 19] = [
     (Fault::TruncatedResponse, false),
     (Fault::ResetAfterResponse, false),
     (Fault::Paused, true),
+    (Fault::HungVoids, true),
     (Fault::Restart, false),
     (Fault::Incomplete, true),
     (Fault::SlowUplink, false),
@@ -174,6 +175,17 @@ fn run_python_calls(cluster: &TestCluster, name: &str) -> Vec<(String, Value)> {
 #[test]
 fn commands_have_one_result_under_every_fault() {
     check_faults(run_commands);
+}
+
+#[test]
+fn large_void_leaves_a_process_that_holds_it_before_the_timeout() {
+    let (cluster, runtime) = (start_cluster(""), Runtime::new().unwrap());
+    let urls = [Some(Fault::HungVoids), None].map(|it| runtime.block_on(start_proxy(&cluster, it)));
+    prepare_row(&cluster, "0", urls.into());
+    // At the rate that other requests may have, their upload alone would exceed the timeout.
+    let rows = String::from_iter((0..4096).map(|index| format!("m01,{index:0>128}\n")));
+    cluster.write_file("v.csv", format!("member,payment_id\n{rows}"));
+    cluster.run_offline("void v.csv --timeout 60 --config 0.toml").expect_success();
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub enum Fault {
     ResetAfterResponse,
     /// No request gets a response, although the connection works.
     Paused,
+    /// Voids get no response, although the process answers all else.
+    HungVoids,
     /// The connections are closed for 3 s from the first one.
     Restart,
     /// Lookups and listings are marked, and lack their verdicts.
@@ -197,6 +199,9 @@ impl Proxy {
         };
         match self.fault {
             Some(Fault::Paused) => std::future::pending().await,
+            Some(Fault::HungVoids) if target.starts_with("/v1/payments/void") => {
+                std::future::pending().await
+            }
             Some(Fault::ResetBeforeRequest) if is_first => reset_connection().await,
             Some(Fault::GoAway) => end.notify_one(),
             _ => {}
