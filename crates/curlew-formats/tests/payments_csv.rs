@@ -101,7 +101,9 @@ fn ambiguous_amounts_follow_the_file_or_are_errors() {
     ] {
         assert_error(read_amounts(separator, amounts), "line 2: amount: is ambiguous");
     }
-    assert_error(read_amounts(",", &["1.23457E+11"]), "scientific notation");
+    for amount in ["1.23457E+11", "1.23457e+06", "1.2346e+06", "1.235e+06"] {
+        assert_error(read_amounts(",", &[amount]), "scientific notation");
+    }
     assert_error(read_amounts(",", &["(5.00)"]), "negative");
     for amount in ["1,23,4", "12 34", "1e99999", "5 USD", "n/a"] {
         assert_error(read_amounts(",", &[amount]), "amount: expected a decimal number");

@@ -189,9 +189,8 @@ impl PaymentFile {
             );
         }
         drop(chunks);
-        for warning in parser.await? {
-            spinner.suspend(|| print_notice!("warning: {}: {warning}", self.path.display()));
-        }
+        let warnings = parser.await?;
+        spinner.suspend(|| self.print_warnings(&warnings));
         let (summary, conflicts) = find_repetitions(fingerprints);
         errors.extend(conflicts.into_iter().take(MAX_ERROR_COUNT + 1).map(|(line, first_line)| {
             let cause =
@@ -205,6 +204,20 @@ impl PaymentFile {
     /// Reads the rows from the start.
     pub fn read_chunks(&self) -> anyhow::Result<ChunkReceiver> {
         Ok(self.spawn_parser(|(row, _)| row)?.0)
+    }
+
+    /// Like [`Self::read_chunks`]. The task returns the reader's warnings once the receiver is drained or dropped.
+    pub fn read_chunks_with_warnings(
+        &self,
+    ) -> anyhow::Result<(ChunkReceiver, JoinHandle<Vec<String>>)> {
+        self.spawn_parser(|(row, _)| row)
+    }
+
+    /// Prints the `warnings` of a reader of this file.
+    pub fn print_warnings(&self, warnings: &[String]) {
+        for warning in warnings {
+            print_notice!("warning: {}: {warning}", self.path.display());
+        }
     }
 
     /// Like [`Self::read_chunks`], with the origin of each row.

@@ -15,3 +15,10 @@
 Trying the key of 0.2.0 at every position was wrong once the suffix had gone: the delivery `d` would have got the receipts of the delivery `d/0`.
 
 **Cost.** A replayed advice takes one more request, for the status.
+
+Two more finds of the same testers:
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| `check` said `pass` without a warning for a party in an ignored column. | It dropped the reader's warnings. | It prints them. | `check_warns_of_a_column_that_it_does_not_screen` |
+| The amount `1.2346e+06`, as `%g` rounds 1234597, was taken as exact. | Only 6 digits counted as rounded, but `%g` drops trailing zeros. | 4 to 6 digits do. `2.5e+06` stays valid, since R and Go write round numbers so. | `payments_csv.rs` |

@@ -22,6 +22,6 @@ asks the shard's owner through a submission that can only repeat, so no new mess
 A first version let the repetition replace the coordinator's copy of a pending payment, which the next owner then could not have resumed.
 
 **Cost.** Both commands upload whole payments instead of ids, and the gateway derives their tags. `void` holds its results in memory until the end.
-`verdicts | head` fails under `pipefail`, as other programs do.
+A payment under a lost key cannot be compared, so it needs `--ids` or a table of ids. `verdicts | head` fails under `pipefail`, as other programs do.
 
 **Tests.** `voids::void_and_lookup_of_a_file_concern_only_payments_with_its_content` and `voids::closed_stdout_prevents_no_void_and_is_no_success`.

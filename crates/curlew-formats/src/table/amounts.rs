@@ -17,8 +17,8 @@ const MAX_EXPONENT: u32 = 30;
 const AMBIGUOUS_AMOUNT: &str = "is ambiguous: the mark before its last three digits may be a \
     decimal mark or a thousands separator; remove the separator, or append a 0 to the decimals";
 
-/// The significant digits to which `%g` rounds a number.
-const DEFAULT_PRECISION: usize = 6;
+/// `%g` rounds a number to 6 significant digits, and then drops trailing zeros. Fewer digits are a round number.
+const ROUNDED_DIGIT_COUNTS: std::ops::RangeInclusive<usize> = 4..=6;
 
 /// The hyphen, the minus sign and the en dash.
 const MINUS_SIGNS: [char; 3] = ['-', '\u{2212}', '\u{2013}'];
@@ -178,7 +178,8 @@ impl AmountReader {
             whole.chars().filter(char::is_ascii_digit).chain(fraction.chars()).collect();
         let decimal_count = fraction.len() as i32 - cell.exponent;
         let is_lossy_notation = cell.exponent_text.starts_with("E+")
-            || (cell.exponent_text.starts_with("e+") && digits.len() == DEFAULT_PRECISION);
+            || (cell.exponent_text.starts_with("e+")
+                && ROUNDED_DIGIT_COUNTS.contains(&digits.len()));
         if is_lossy_notation
             && cell.exponent > 0
             && decimal_count < currency.get_decimal_count().unwrap_or(0) as i32

@@ -165,7 +165,11 @@ async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults
 }
 
 /// Returns why no key of the gateway gives `payment` the content tag of `row`.
-fn explain_conflict(backend: &Backend, payment: &TaggedPayment, row: &PaymentRow) -> BackendError {
+pub(super) fn explain_conflict(
+    backend: &Backend,
+    payment: &TaggedPayment,
+    row: &PaymentRow,
+) -> BackendError {
     match backend.keys.find_session_key(&backend.driver.get_network(), backend.member, row.session)
     {
         Ok(None) if row.settlement_date == payment.payment.settlement_date => BackendError::LostKey,

@@ -2,7 +2,9 @@
 
 use curlew_gateway::{ContentMatch, TaggedPayment};
 use curlew_http::{BackendError, ItemResults, NewPayment};
+use curlew_indexer::index::Index;
 
+use super::advice_creation::explain_conflict;
 use super::backend::{Backend, run_blocking};
 use super::compat::former_payments::find_address_conflicts;
 
@@ -31,7 +33,18 @@ pub(super) async fn compare_payments(
         false => backend.execute_payments(undecided).await.map(|it| it.states.into_iter()),
     };
     let conflicts = find_address_conflicts(backend, &payments).await?;
-    let results = local_results.into_iter().enumerate().map(|(index, (local_match, _))| {
+    // Only the row of another payment can show that its key is lost.
+    let id_tags = Vec::from_iter(local_results.iter().map(|(local_match, tagged)| {
+        (*local_match == Some(ContentMatch::Different)).then_some(tagged.id_tag)
+    }));
+    let read_rows = |index: &Index| {
+        id_tags.into_iter().map(|tag| tag.map_or(Ok(None), |it| index.get_payment(it))).collect()
+    };
+    let rows: Vec<_> = backend.read_index(read_rows).await?;
+    let results = local_results.into_iter().enumerate().map(|(index, (local_match, tagged))| {
+        if let Some(row) = &rows[index] {
+            return Err(explain_conflict(backend, &tagged, row));
+        }
         let content_match = match local_match {
             Some(content_match) => content_match,
             None => ContentMatch::from_repetition(

@@ -42,7 +42,7 @@ pub struct CheckArguments {
 pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Result<()> {
     let file = arguments.file.open_file()?;
     let gateways = arguments.target.load_own_gateways()?;
-    let mut receiver = file.read_chunks()?;
+    let (mut receiver, parser) = file.read_chunks_with_warnings()?;
     let requests = stream::poll_fn(|context| receiver.poll_recv(context)).map_ok(|mut rows| {
         for (_, record) in &mut rows {
             record.allow_larger_size_class |= arguments.allow_larger_size_class;
@@ -90,6 +90,7 @@ pub async fn run_check(arguments: CheckArguments, format: Format) -> anyhow::Res
         }
     }
     writer.finish()?;
+    file.print_warnings(&parser.await?);
     if has_match {
         // A gateway has only the hashed list.
         print_notice!(

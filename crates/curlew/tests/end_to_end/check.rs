@@ -72,3 +72,15 @@ fn gateway_sends_only_the_frames_of_an_idle_one_during_checks() {
     cluster.run_offline(&format!("submit p.csv --wait {CONFIG}")).expect_success();
     assert!(!list_kinds(&read_log()).is_subset(&idle_kinds), "the trace shows a submission");
 }
+
+#[test]
+fn check_warns_of_a_column_that_it_does_not_screen() {
+    let cluster = TestCluster::start(1);
+    let header = crate::harness::PAYMENT_HEADER;
+    cluster
+        .write_file("p.csv", format!("{header},to\na,m01,m02,D,C,1,EUR,2027-01-08,Example Ltd\n"));
+    let expected = cluster.run_offline("validate p.csv").stderr;
+    assert!(expected.starts_with("warning: p.csv"), "{expected}");
+    let actual = cluster.run_command("check p.csv").stderr;
+    assert!(actual.contains(&expected), "{actual}");
+}
