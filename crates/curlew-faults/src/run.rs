@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use curlew_devnet::Gateways;
 use curlew_devnet::cluster::monitoring::fetch_metrics;
-use curlew_devnet::cluster::{LocalCluster, Role, Topology};
+use curlew_devnet::cluster::{GatewaySettings, LocalCluster, Role, Topology};
 use curlew_history::{check_history, write_records};
 use curlew_operator::policy::PolicyUpdate;
 use curlew_rules::SizeClass;
@@ -113,6 +113,9 @@ pub async fn run_scenarios(
         command_line.run_command::<serde_json::Value>(&arguments).await?;
     }
     let mut cluster = LocalCluster::open_or_create(directory.path(), topology).await?;
+    // The scenarios' rates and disk sizes are chosen for this class.
+    let settings = GatewaySettings { size_class: Some(SizeClass::Twelve), ..Default::default() };
+    cluster.set_gateway_settings(settings).await?;
     for node in cluster.nodes().to_vec() {
         cluster.set_executable(&node.name, previous.unwrap_or(&options.executable));
     }

@@ -18,6 +18,7 @@ mod objects_only;
 mod outcome;
 mod parties;
 mod payment;
+mod placeholders;
 mod policy;
 mod reaudit;
 mod record;
@@ -41,11 +42,9 @@ pub use member_totals::{CounterpartyTotal, MemberTotals, SentTotals};
 pub use normalization::is_bic;
 pub use objects_only::ObjectsOnly;
 pub use outcome::Outcome;
-pub use parties::{
-    GUARANTEED_PARTY_COUNT, PaymentKeys, find_value_fault, is_placeholder, is_screened,
-    is_spreadsheet_error,
-};
+pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys};
 pub use payment::{Payment, PublicTerms, TransactionKind};
+pub use placeholders::{find_value_fault, is_placeholder, is_screened, is_spreadsheet_error};
 pub use policy::{
     Eligibility, Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
     MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT, PartDifference, Policy, PolicyDifference,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
-use arrayvec::{ArrayString, ArrayVec};
+use arrayvec::ArrayVec;
 use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::normalization::{NormalizedText, has_byte};
+use crate::normalization::NormalizedText;
 use crate::record::{check_id_padding, check_length};
 use crate::variants::{
     Candidate, Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys,
@@ -15,29 +15,12 @@ use crate::variants::{
 };
 use crate::{
     KeyEncoding, MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError,
-    PaymentFault, PaymentRecord, Policy, SanctionsMatch, ScreeningKey, is_rounded_number,
+    PaymentFault, PaymentRecord, Policy, SanctionsMatch, ScreeningKey, find_value_fault,
+    is_placeholder,
 };
 
 /// A payment with this many identifiers and names of up to 2 keys each, candidates included, fits in the largest size class.
 pub const GUARANTEED_PARTY_COUNT: usize = 24;
-
-/// What programs and messages write for an absent value, without spaces and punctuation.
-const PLACEHOLDERS: [&str; 11] = [
-    "NA",
-    "NAN",
-    "NIL",
-    "NONE",
-    "NOTAVAILABLE",
-    "NOTPROVIDED",
-    "NULL",
-    "OBJECTOBJECT",
-    "TBD",
-    "UNDEFINED",
-    "UNKNOWN",
-];
-
-/// What spreadsheets write after `#` for a missing value. Their other errors end in `!` or `?`.
-const MISSING_VALUE_ERRORS: [&str; 7] = ["N/A", "NA", "NV", "N/D", "N/B", "Н/Д", "GETTING_DATA"];
 
 const LIST_FIELDS: [&str; 3] = ["other_identifiers", "other_names", "address_lines"];
 
@@ -519,44 +502,4 @@ fn add_distinct_keys(
     new_keys: impl IntoIterator<Item = ScreeningKey>,
 ) -> bool {
     new_keys.into_iter().all(|key| keys.contains(&key) || keys.try_push(key).is_ok())
-}
-
-/// Whether `text` is empty or stands for an absent value, as `N/A` and `NOTPROVIDED` do.
-pub fn is_placeholder(text: &str) -> bool {
-    if has_byte(text.as_bytes(), |byte| byte.is_ascii_digit()) {
-        return false;
-    }
-    let letters = text.chars().filter(|character| character.is_alphanumeric());
-    let mut word = ArrayString::<16>::new();
-    let is_short = letters.map(|it| it.to_ascii_uppercase()).all(|it| word.try_push(it).is_ok());
-    // Without their punctuation, these may be names.
-    matches!(text.trim(), r"\N" | "(blank)")
-        || (is_short && (word.is_empty() || PLACEHOLDERS.contains(&&*word)))
-}
-
-/// Whether `text` is compared with the lists. A placeholder is not, but `Nil` and `Nan` are also names.
-/// An official list has `Nan`, so the `nan` and `NaN` that programs write are not compared.
-pub fn is_screened(text: &str) -> bool {
-    if !is_placeholder(text) {
-        return true;
-    }
-    let letters = String::from_iter(text.chars().filter(|character| character.is_alphanumeric()));
-    matches!(&*letters, "NAN" | "Nan") || (letters.eq_ignore_ascii_case("nil") && text != "<nil>")
-}
-
-/// Returns the fault of a payment's or a list's value that a program has destroyed, so that it can match nothing.
-pub fn find_value_fault(text: &str) -> Option<PaymentFault> {
-    match text {
-        _ if is_spreadsheet_error(text) => Some(PaymentFault::SpreadsheetError),
-        _ if is_rounded_number(text) => Some(PaymentFault::RoundedNumber),
-        _ if text.contains("??") => Some(PaymentFault::LostCharacters),
-        _ => None,
-    }
-}
-
-/// Whether `text` is what a spreadsheet shows for a formula that has failed, such as `#REF!`.
-pub fn is_spreadsheet_error(text: &str) -> bool {
-    let Some(code) = text.trim().strip_prefix('#') else { return text.starts_with("Err:5") };
-    (code.ends_with(['!', '?']) && !code.contains(' '))
-        || MISSING_VALUE_ERRORS.iter().any(|error| error.eq_ignore_ascii_case(code))
 }

@@ -17,7 +17,8 @@ A later model tester of inputs found more of this kind. Any line break now separ
 
 **Compatibility.** These keys are no part of the content, so both releases repeat each other's payments. The gateway selects the keys when it commits to a payment, by the member version. `protocol require` starts
 a new policy version, which voids every earlier commitment, so the encoding follows exactly from the position. Replicas get both forms if their link has version 5. Commands omit the new field before member version 5, and so do advices.
-A script rolled a cluster from 0.4.0 to member version 5, with mixed replicas and a rollback, and repeated each message and its advices with both executables at each step (`screening-interop.py.txt`).
+For 20,000 generated payments, the keys and the content of version 4 equal those of the 0.4.0 crate byte for byte.
+A script rolled a cluster from 0.4.0 to member version 5, with mixed replicas and a rollback, and repeated the first and the latest messages and their advices with both executables at each step (`screening-interop.py.txt`).
 It showed that advices were created with the roster of the genesis, under which no position has the new keys.
 
 | option | result |
@@ -38,7 +39,7 @@ It showed that advices were created with the roster of the genesis, under which 
 | Faker persons | 50,000 | 0 | 0 | 0 | 0 |
 | Faker persons as `Family, Given` | 20,000 | 0 | 0 | 9 | 9 |
 
-The limit of 7 letters was chosen from the second row, so that row is no independent estimate.
+The limit of 7 letters, and that a name ends at a closing bracket, were chosen from the second row, so that row is no independent estimate.
 
 **Cost.** `AB-12345678` now fails a listed `12345678`, and an `AdrLine` that is only a town fails a vessel of that name, as the same line does in JSON. Neither rate was measured.
 `validate` takes 2.3 times the CPU time for a pacs.008 with 6 address lines, and 1.4 times for a CSV row with 4 (dev profile, 2 alternating runs of 5,000).

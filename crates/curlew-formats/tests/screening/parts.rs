@@ -44,7 +44,7 @@ fn name_matches_beyond_any_separator() {
          John Doe c/o Examplov, Ivan|John Doe care of Whimbrel|Paris; Whimbrel|Paris, Gazexamplbank|\
          Paris, Ivan Examplov, Rome|John Doe (Gazexamplbank)|Beta Ltd - Examplov, Ivan|1/Whimbrel|\
          Paris\rWhimbrel|Paris\u{2028}Whimbrel",
-        "Beta Ltd, Whimbrel|Beta (Gazexamplbank) Trading|Aka Whimbrel|Examplov, Boris",
+        "Beta Ltd, Whimbrel|Beta (Gazexamplbank) Trading|Beta (Paris, Gazexamplbank) JSC|Aka Whimbrel|Examplov, Boris",
     );
 }
 

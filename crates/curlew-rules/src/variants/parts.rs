@@ -128,15 +128,15 @@ fn add_segment_candidates(text: &str, candidates: &mut Vec<Candidate>) {
         if text[offset..].starts_with([')', ']']) || is_legal_form(segment) || continues_name() {
             continue;
         }
-        let is_bracketed = separator == Separator::Inner;
         for next in index + 1..=separators.len().min(index + MAX_SEGMENT_COUNT) {
+            let (name, rest) = text[start..].split_at(get_end(next) - start);
             let has_next = next < separators.len() && !get_segment(next).is_empty();
-            let closes_bracket = is_bracketed && text[get_end(next)..].starts_with([')', ']']);
+            let ends_remark = rest.starts_with([')', ']']) && !name.contains(['(', '[']);
             // `Acme` in `London, Acme, Inc.` and `Moscow` in `Acme (Moscow) Trading` are no whole names.
-            if !(has_next && (closes_bracket || is_legal_form(get_segment(next)))) {
-                add_name(text[start..get_end(next)].trim(), candidates);
+            if !(has_next && (ends_remark || is_legal_form(get_segment(next)))) {
+                add_name(name.trim(), candidates);
             }
-            if closes_bracket && !text[start..get_end(next)].contains(['(', '[']) {
+            if ends_remark {
                 break;
             }
         }
