@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_client::api::{PaymentSelector, Problem, ProblemKind, Wait};
+use curlew_client::api::{PaymentRecord, PaymentSelector, Problem, ProblemKind, Wait};
 use curlew_client::{Client, ClientError};
 
 use crate::bulk::RequestSplitter;
@@ -71,7 +71,8 @@ async fn send_compared_ids<T>(
         );
         if is_accepted && let PaymentSelector::Content(record) = selectors[index] {
             indices.push(index);
-            records.push((**record).clone());
+            // Release 0.4.0 refuses these lines, and they are no part of the content.
+            records.push(PaymentRecord { other_address_lines: Vec::new(), ..(**record).clone() });
         }
     }
     let mut problems = vec![None; selectors.len()];

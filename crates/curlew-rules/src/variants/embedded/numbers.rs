@@ -10,7 +10,7 @@ use crate::variants::party_keys::Rank;
 use crate::variants::remarks::MIN_NUMBER_DIGIT_COUNT;
 
 /// The most runs of digits or of letters in one number.
-const MAX_RUN_COUNT: usize = 6;
+const MAX_NUMBER_RUN_COUNT: usize = 6;
 
 /// The most letters in one number, such as those of a passport's series or of a register.
 const MAX_LETTER_COUNT: usize = 4;
@@ -32,7 +32,7 @@ impl Scanner<'_> {
         let runs = self.list_runs();
         for (index, first_run) in runs.iter().enumerate() {
             let (mut digit_count, mut letter_count, mut end) = (0, 0, first_run.start);
-            for run in runs[index..].iter().take(MAX_RUN_COUNT) {
+            for run in runs[index..].iter().take(MAX_NUMBER_RUN_COUNT) {
                 match self.code[run.start].is_ascii_digit() {
                     true => digit_count += run.len(),
                     false => letter_count += run.len(),
@@ -78,7 +78,7 @@ impl Scanner<'_> {
                 }
             }
             // A wallet without a known checksum has many runs.
-            if word.len() >= MIN_WALLET_LENGTH && runs.len() - run_count > MAX_RUN_COUNT {
+            if word.len() >= MIN_WALLET_LENGTH && runs.len() - run_count > MAX_NUMBER_RUN_COUNT {
                 runs.truncate(run_count);
             }
         }
