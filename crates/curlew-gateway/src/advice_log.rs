@@ -4,6 +4,9 @@ use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use serde::{Deserialize, Serialize};
 
+/// The least number of an [alias](FinalAdvice::alias), which is above every position.
+pub const FIRST_ALIAS: u64 = 1 << 63;
+
 /// Whether a position was accepted before. A request's result is one of the first four; the others come
 /// only from the log of one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,21 +86,21 @@ pub struct SealedTransaction {
     pub metadata: [u8; 16],
 }
 
-/// What the log keeps of the valid advice of a final payment.
+/// What the log keeps of a valid advice. Before member version 5, only that of a final payment has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinalAdvice {
-    /// It is stored with the mark of the position.
+    /// Like `alias`, it states what the ledger has, so it is stored whatever the presentation is.
     pub transaction: SealedTransaction,
     /// The row by which a return finds the payment. Its number follows from the sender and the `payment_id`,
-    /// and is above every position. It states a final fact, so it is stored whatever the presentation is.
+    /// and is at least [`FIRST_ALIAS`].
     pub alias: Option<(u64, SealedTransaction)>,
 }
 
-/// An operation on the process's log of accepted advices. They must be applied in order.
+/// An operation on the process's log of accepted advices. Those of positions must be applied in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdviceCommand {
-    /// If the result is [`Presentation::First`], durably marks the position with the tag of an
-    /// idempotency key, and stores its transaction.
+    /// Stores the rows of the advice. If the result is [`Presentation::First`], it durably marks the position
+    /// with the tag of an idempotency key.
     Grant(u64, Option<Tag>, Option<FinalAdvice>),
     /// Reads the transaction of the position, or the row of an [alias](FinalAdvice::alias).
     Find(u64),

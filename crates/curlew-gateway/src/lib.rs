@@ -53,7 +53,7 @@ use self::admission::Admitter;
 pub use self::admission::comparison::ContentMatch;
 pub use self::admission::{Admission, Rejection};
 pub use self::advice_log::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, FinalAdvice, Presentation,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, FIRST_ALIAS, FinalAdvice, Presentation,
     SealedTransaction,
 };
 pub use self::error::GatewayError;

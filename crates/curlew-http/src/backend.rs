@@ -53,6 +53,14 @@ pub enum ReturnFault {
     /// The return would probably fail too, and two failures would name the original's receiver.
     #[error("names a payment that has failed a rule, in its first audit or its latest re-audit")]
     FailedOriginal,
+    /// A re-audit would fail the original too, and two failures would name the original's receiver.
+    #[error(
+        "the return fails a rule under the policy in force, as its original would in a re-audit"
+    )]
+    FailingReturn,
+    /// The daily totals are by currency, so the return would not offset its original.
+    #[error("names a payment in another currency, expected the return's")]
+    OtherCurrency,
     /// The references of a pacs.004 can fit several payments.
     #[error(
         "the return has no OrgnlUETR, and the original's message may have several transactions with \

@@ -60,7 +60,10 @@ impl ApiError {
     /// Whether a later roster or policy could make the rejected payment valid.
     pub fn depends_on_ledger(&self) -> bool {
         self.0.kind == ProblemKind::InvalidPayment
-            && matches!(self.0.field.as_deref(), Some("counterparty" | "currency" | "size_class"))
+            && matches!(
+                self.0.field.as_deref(),
+                Some("counterparty" | "currency" | "size_class" | "original_payment_id")
+            )
     }
 
     /// See [`Problem::is_verdict_unavailable`].

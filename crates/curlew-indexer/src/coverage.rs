@@ -54,7 +54,8 @@ impl RowKind {
             | Table::MovedRanges
             | Table::WrittenOffRanges
             | Table::SkippedPayments
-            | Table::Lookups => Self::Local,
+            | Table::Lookups
+            | Table::VoidedPositions => Self::Local,
             _ => {
                 assert!(Self::STATE_TABLES.contains(&table), "{table:?} has no kind of row");
                 Self::State

@@ -58,6 +58,8 @@ pub enum Table {
     SkippedPayments,
     /// The results of the queries for the subjects in that log, and its orphaned batches.
     Lookups,
+    /// The copy of all voided positions.
+    VoidedPositions,
 }
 
 pub(crate) const CURSOR_KEY: &[u8] = b"cursor";

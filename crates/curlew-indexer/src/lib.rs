@@ -40,6 +40,7 @@ pub mod summary;
 mod totals;
 mod unsettled_batches;
 mod void_events;
+mod voided_positions;
 
 pub use self::batch::Change;
 pub use self::coverage::Coverage;

@@ -22,8 +22,8 @@ use std::time::SystemTime;
 use curlew_crypto::{Digest, Keystore};
 use curlew_disk::{Disk, LabeledDisk};
 use curlew_gateway::{
-    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, Presentation, ReplicaConfig,
-    SealedTransaction,
+    AdviceCommand, AdviceGap, AdviceMark, AdviceResult, FIRST_ALIAS, FinalAdvice, Presentation,
+    ReplicaConfig, SealedTransaction,
 };
 use curlew_lsm::Store;
 use curlew_messages::advice_counter::SealedCounter;
@@ -108,6 +108,8 @@ struct VerifiedSession {
     first_complete_position: u64,
     /// Applies below `first_complete_position`.
     gap: AdviceGap,
+    /// Whether the log has never had a gap. A restoration has no aliases.
+    has_all_aliases: bool,
 }
 
 /// An accepted advice, as the member's own records have it.
@@ -203,22 +205,20 @@ impl AdviceLog {
         for &command in commands {
             match command {
                 AdviceCommand::Grant(position, key_tag, advice) => {
-                    if let Some((alias, row)) = advice.and_then(|it| it.alias) {
-                        self.write_transaction(alias, row);
+                    if let Some(FinalAdvice { transaction, alias }) = advice {
+                        for (number, row) in alias.into_iter().chain([(position, transaction)]) {
+                            self.write_transaction(number, row)?;
+                        }
                     }
                     let presentation = self.look_up_position(position, key_tag)?;
                     if presentation == Presentation::First {
-                        self.grant_position(position, key_tag, advice.map(|it| it.transaction));
+                        let mark = key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed);
+                        self.write_mark(position, Some(mark));
                         has_new_mark = true;
                     }
                     results.push(AdviceResult { position, presentation, transaction: None });
                 }
-                AdviceCommand::Find(position) => {
-                    let presentation = self.look_up_position(position, None)?;
-                    let value = self.store.get(TRANSACTION_TABLE, &self.derive_tag(position))?;
-                    let transaction = value.and_then(|value| codec::decode(&value).ok());
-                    results.push(AdviceResult { position, presentation, transaction });
-                }
+                AdviceCommand::Find(position) => results.push(self.find_transaction(position)?),
                 AdviceCommand::Confirm(position) => {
                     if let Some(AdviceMark::Unconfirmed(key_tag)) = self.read_mark(position)? {
                         self.write_mark(position, Some(AdviceMark::Confirmed(key_tag)));
@@ -235,6 +235,12 @@ impl AdviceLog {
         self.store.flush()?;
         self.write_count.store(write_count, Ordering::SeqCst);
         Ok(results)
+    }
+
+    /// Returns the result of [`AdviceCommand::Find`]. It waits for no write.
+    pub(super) fn find_transaction(&self, position: u64) -> io::Result<AdviceResult> {
+        let presentation = self.look_up_position(position, None)?;
+        Ok(AdviceResult { position, presentation, transaction: self.read_transaction(position)? })
     }
 
     /// Marks `advices`, which are all that the member has accepted, and ends the refusals.
@@ -273,31 +279,29 @@ impl AdviceLog {
         self.store.write([(POSITION_TABLE, self.derive_tag(position), encode_mark(mark))]);
     }
 
-    fn write_transaction(&self, position: u64, transaction: SealedTransaction) {
-        let (key, value) = (self.derive_tag(position), codec::encode(&transaction));
-        self.store.write([(TRANSACTION_TABLE, key, value)]);
+    fn read_transaction(&self, position: u64) -> io::Result<Option<SealedTransaction>> {
+        let value = self.store.get(TRANSACTION_TABLE, &self.derive_tag(position))?;
+        Ok(value.and_then(|value| codec::decode(&value).ok()))
+    }
+
+    /// A second copy of a row would show the files' reader a retry, as after a `voidable` receipt.
+    fn write_transaction(&self, position: u64, transaction: SealedTransaction) -> io::Result<()> {
+        if self.read_transaction(position)? != Some(transaction) {
+            let (key, value) = (self.derive_tag(position), codec::encode(&transaction));
+            self.store.write([(TRANSACTION_TABLE, key, value)]);
+        }
+        Ok(())
     }
 
     fn look_up_position(&self, position: u64, key_tag: Option<Tag>) -> io::Result<Presentation> {
         let gap = self.session.get().map_or(Some(AdviceGap::Loss), |session| {
-            (position < session.first_complete_position).then_some(session.gap)
+            let may_lack_row = match position {
+                FIRST_ALIAS.. => !session.has_all_aliases,
+                _ => position < session.first_complete_position,
+            };
+            may_lack_row.then_some(session.gap)
         });
         Ok(Presentation::from_log(self.read_mark(position)?, key_tag, gap))
-    }
-
-    fn grant_position(
-        &self,
-        position: u64,
-        key_tag: Option<Tag>,
-        transaction: Option<SealedTransaction>,
-    ) {
-        if let Some(transaction) = transaction {
-            self.write_transaction(position, transaction);
-        }
-        self.write_mark(
-            position,
-            Some(key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed)),
-        );
     }
 
     fn import_advice(

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use curlew_gateway::{AdviceCommand, AdviceResult, IDLE_TICK_INTERVAL_MS, Presentation};
+use curlew_gateway::{
+    AdviceCommand, AdviceResult, FIRST_ALIAS, IDLE_TICK_INTERVAL_MS, Presentation,
+};
 use curlew_ledger_client::{CounterGroup, LedgerClient};
 use curlew_messages::FirmId;
 use curlew_rules::MemberId;
@@ -112,9 +114,13 @@ pub(super) async fn run_advice_log(
         };
         tokio::try_join!(send_counters(member, &auditors, &driver, count_sender), mark_and_refresh)
     };
+    let (position_sender, position_commands) = mpsc::unbounded_channel();
+    let (alias_sender, alias_commands) = mpsc::unbounded_channel();
     tokio::select! {
+        () = split_commands(commands, position_sender, alias_sender) => Ok(()),
+        result = find_aliases(&log, alias_commands, &driver) => result,
         result = verify_and_send => result.map(drop),
-        result = apply_commands(&log, commands, sent_count, &driver, &batch_lock) => result,
+        result = apply_commands(&log, position_commands, sent_count, &driver, &batch_lock) => result,
     }
 }
 
@@ -233,6 +239,55 @@ async fn report_heights(driver: &DriverHandle, query_id: u64, heights: Vec<(Firm
     driver.send_call(Box::new(handle_heights)).await;
 }
 
+/// Separates the reads of aliases. Behind a grant, which waits for the next counter, a return would reach the
+/// ledger nodes in step with that counter.
+async fn split_commands(
+    mut commands: Commands,
+    position_sender: mpsc::UnboundedSender<AdviceCommand>,
+    alias_sender: mpsc::UnboundedSender<AdviceCommand>,
+) {
+    while let Some(command) = commands.recv().await {
+        let is_alias = matches!(command, AdviceCommand::Find(FIRST_ALIAS..));
+        let _ = if is_alias { &alias_sender } else { &position_sender }.send(command);
+    }
+}
+
+/// Answers `commands`, which read aliases.
+async fn find_aliases(
+    log: &Arc<AdviceLog>,
+    mut commands: Commands,
+    driver: &DriverHandle,
+) -> io::Result<()> {
+    let mut waiting = Vec::new();
+    while commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await > 0 {
+        let abstentions = Vec::from_iter(waiting.drain(..).filter_map(|it| create_abstention(&it)));
+        let aliases = Vec::from_iter(abstentions.iter().map(|it| it.position));
+        let (reader, is_verified) = (log.clone(), log.is_verified());
+        let mut read = spawn_blocking(move || {
+            aliases
+                .into_iter()
+                .map(|it| reader.find_transaction(it))
+                .collect::<io::Result<Vec<_>>>()
+        });
+        let Ok(results) = timeout(get_disk_timeout(log), &mut read).await else {
+            report_results(driver, abstentions).await;
+            let report = |results| report_results(driver, results);
+            abstain_until(read, &mut commands, &mut waiting, report).await??;
+            continue;
+        };
+        let mut results = results??;
+        if !is_verified {
+            replace_with_abstentions(&mut results, Presentation::Unknown);
+        }
+        report_results(driver, results).await;
+    }
+    Ok(())
+}
+
+fn get_disk_timeout(log: &AdviceLog) -> Duration {
+    if log.replicas.count == 1 { Duration::MAX } else { WRITE_TIMEOUT }
+}
+
 /// Applies `commands` to `log` in order, with one sync for all that are waiting.
 async fn apply_commands(
     log: &Arc<AdviceLog>,
@@ -241,14 +296,13 @@ async fn apply_commands(
     driver: &DriverHandle,
     batch_lock: &Mutex<()>,
 ) -> io::Result<()> {
-    let write_timeout = if log.replicas.count == 1 { Duration::MAX } else { WRITE_TIMEOUT };
     let mut waiting = Vec::new();
     while !waiting.is_empty() || commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await > 0 {
         let _guard = batch_lock.lock().await;
         let batch = Arc::<[_]>::from(std::mem::take(&mut waiting));
         let (writer, input, is_verified) = (log.clone(), batch.clone(), log.is_verified());
         let mut write = spawn_blocking(move || writer.apply_commands(&input));
-        if let Ok(results) = timeout(write_timeout, &mut write).await {
+        if let Ok(results) = timeout(get_disk_timeout(log), &mut write).await {
             let (mut results, write_count) = (results??, log.get_write_count());
             if !is_verified {
                 // Only an answer from a confirmed mark is final before the comparison.
@@ -343,6 +397,24 @@ async fn report_results(driver: &DriverHandle, results: Vec<AdviceResult>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn only_reads_of_aliases_pass_the_grants() {
+        use AdviceCommand::{Find, Grant};
+
+        let [(sender, commands), (position_sender, positions), (alias_sender, aliases)] =
+            [(); 3].map(|()| mpsc::unbounded_channel());
+        [Grant(1, None, None), Find(FIRST_ALIAS), Find(1)]
+            .into_iter()
+            .for_each(|it| sender.send(it).unwrap());
+        drop(sender);
+        split_commands(commands, position_sender, alias_sender).await;
+        let drain = |mut receiver: Commands| {
+            Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()))
+        };
+        assert_eq!(drain(positions), [Grant(1, None, None), Find(1)]);
+        assert_eq!(drain(aliases), [Find(FIRST_ALIAS)]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn pending_operation_answers_grants_and_defers_revocations() {

@@ -17,18 +17,18 @@ use curlew_http::{
 };
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::add_reaudits;
-use curlew_messages::Network;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_messages::maintenance::reaudit::KeyEncodingStart;
+use curlew_messages::{Network, ProtocolVersion};
 use curlew_proof::{CompiledPolicy, Opening};
-use curlew_rules::{Finality, MemberId, Outcome, Payment, PaymentRecord, SanctionsMatch};
+use curlew_rules::{Currency, Finality, MemberId, Outcome, Payment, PaymentRecord, SanctionsMatch};
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use super::backfill::wait_for_batches;
-use super::returns::OriginalId;
+use super::backfill::{wait_for_batches, wait_for_finalities};
+use super::returns::{Original, OriginalId};
 use super::sealed_transactions::{LoggedTransactions, find_transactions, seal_transaction};
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
@@ -71,18 +71,48 @@ struct ValidAdvice {
     finality: Finality,
     /// The hash of the `payment_id`, if the opening binds that.
     id_digest: Option<Digest>,
+    currency: Currency,
     sanctions_match: Option<SanctionsMatch>,
 }
 
 impl ValidAdvice {
-    /// Returns what the advice log keeps. That has no finality, so it has only final payments.
-    fn seal_rows(&self, key: &dyn Keystore) -> Option<FinalAdvice> {
-        let &Self { transaction, outcome, finality, id_digest, .. } = self;
+    /// Returns what the advice log keeps. That states no finality, so that its size shows no voidable sender.
+    fn seal_rows(
+        &self,
+        key: &dyn Keystore,
+        member_version: ProtocolVersion,
+    ) -> Option<FinalAdvice> {
+        let &Self { transaction, outcome, finality, id_digest, currency, .. } = self;
+        // A process of release 0.4.0 takes every row for a final payment, and opens none with a currency.
+        let is_revised = member_version >= ProtocolVersion::V5;
         let original_id = id_digest.map(|digest| OriginalId(transaction.member, digest));
-        (finality == Finality::Final).then(|| FinalAdvice {
+        let currency = is_revised.then_some(currency);
+        let original = Original { position: transaction.position, outcome, currency };
+        (is_revised || finality == Finality::Final).then(|| FinalAdvice {
             transaction: seal_transaction(key, (transaction, outcome)),
-            alias: original_id.map(|it| it.seal_original(key, (transaction.position, outcome))),
+            alias: original_id.map(|it| it.seal_original(key, original)),
         })
+    }
+}
+
+/// What the gateway has of the advices that are older than its index, by position.
+struct ExpiredAdvices {
+    /// Those of the compact advices that were accepted.
+    transactions: LoggedTransactions,
+    /// Those of `transactions`, and of the advices from the void window.
+    finalities: BTreeMap<u64, Finality>,
+}
+
+impl ExpiredAdvices {
+    async fn read(backend: &Backend, advices: Vec<&ReceivedAdvice>) -> Result<Self, BackendError> {
+        let (full, compact): (Vec<_>, Vec<_>) =
+            advices.into_iter().partition(|it| it.certificate.is_some());
+        let get_position = |advice: &ReceivedAdvice| advice.proof.position;
+        let transactions =
+            find_transactions(backend, compact.into_iter().map(get_position).collect()).await?;
+        let positions =
+            full.into_iter().map(get_position).chain(transactions.keys().copied()).collect();
+        Ok(Self { finalities: wait_for_finalities(backend, positions).await?, transactions })
     }
 }
 
@@ -112,18 +142,19 @@ pub(super) async fn verify_advices(
             || async { Ok(backend.read_index(Index::get_coverage).await?.get_first_position()) },
             || async {
                 let first_position = wait_for_batches(backend, &incomplete).await?;
-                let expired =
-                    incomplete.iter().copied().filter(|&it| it < first_position).collect();
+                let is_expired =
+                    |it: &&ReceivedAdvice| it.needs_batch() && it.proof.position < first_position;
+                let expired = advices.iter().flatten().filter(is_expired).collect();
                 let positions = advices.iter().flatten().map(|advice| advice.proof.position);
                 let unexpired = positions.filter(|&it| it >= first_position).collect();
                 Ok((
-                    find_transactions(backend, expired).await?,
+                    ExpiredAdvices::read(backend, expired).await?,
                     wait_for_verdicts(backend, unexpired).await?,
                 ))
             },
         )
     };
-    let (mut logged, mut indexed) = look_up().await?;
+    let (mut expired, mut indexed) = look_up().await?;
     // The ledger may have had a void, or the end of the window, before this request.
     let is_voidable = |(&position, result): (&u64, &Result<(Arc<BatchRecord>, _), _>)| {
         result
@@ -131,11 +162,11 @@ pub(super) async fn verify_advices(
             .is_ok_and(|it| it.0.get_state(position).get_finality() == Some(Finality::Voidable))
     };
     if indexed.iter().any(is_voidable) && backend.wait_for_query(query_id).await.is_ok() {
-        (logged, indexed) = look_up().await?;
+        (expired, indexed) = look_up().await?;
     }
     let (mut results, mut by_policy) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (index, advice) in advices.into_iter().enumerate() {
-        match async { locate_advice(backend, advice?, &indexed, &logged).await }.await {
+        match async { locate_advice(backend, advice?, &indexed, &expired).await }.await {
             Ok(it) => by_policy.entry(it.transaction.policy_version).or_default().push((index, it)),
             // Each further item could wait as long for the same cause.
             Err(error @ BackendError::Unavailable(_)) => return Err(error),
@@ -152,9 +183,9 @@ pub(super) async fn verify_advices(
     }
     results.sort_by_key(|&(index, _)| index);
     let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
-    let transactions = BTreeMap::from_iter(
-        valid.map(|it| (it.transaction.position, it.seal_rows(&*backend.keys.first))),
-    );
+    let transactions = BTreeMap::from_iter(valid.map(|it| {
+        (it.transaction.position, it.seal_rows(&*backend.keys.first, network.member_version()))
+    }));
     let positions = Vec::from_iter(transactions.keys().copied());
     let read_recent_reaudits = async {
         let is_recent = positions.is_empty() || backend.wait_for_query(query_id).await.is_ok();
@@ -167,7 +198,8 @@ pub(super) async fn verify_advices(
     );
     let mut presentations = presentations?;
     let describe_result = |(_, result): (_, Result<ValidAdvice, BackendError>)| {
-        let ValidAdvice { transaction, outcome, finality, id_digest, sanctions_match } = result?;
+        let ValidAdvice { transaction, outcome, finality, id_digest, sanctions_match, .. } =
+            result?;
         let binds_id = id_digest.is_some();
         let AdvisedTransaction { position, policy_version, .. } = transaction;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
@@ -266,7 +298,7 @@ async fn locate_advice(
     backend: &Backend,
     advice: ReceivedAdvice,
     indexed: &IndexedVerdicts,
-    logged: &LoggedTransactions,
+    expired: &ExpiredAdvices,
 ) -> Result<LocatedAdvice, BackendError> {
     let AdviceProof { position, ref inclusion, .. } = advice.proof;
     let is_recorded = advice.certificate.as_ref().is_some_and(|it| !it.claims().provisional);
@@ -279,18 +311,9 @@ async fn locate_advice(
         result => result?,
     };
     let indexed_finality = indexed.as_ref().and_then(|it| it.0.get_state(position).get_finality());
-    let finality = match (indexed_finality, advice.get_claimed_finality()) {
-        (Some(finality), _) => finality,
-        (None, Some(Finality::Voidable)) if !logged.contains_key(&position) => {
-            return Err(BackendError::Mismatch(format!(
-                "the advice's certificate is from within the void window, and position {position} is \
-                 older than the gateway's index; ask the sender for a new advice"
-            )));
-        }
-        (None, Some(Finality::Voided)) => Finality::Voided,
-        // The advice log and the copy of commitments give the transactions of final payments only.
-        (None, _) => Finality::Final,
-    };
+    let finality = indexed_finality.or(expired.finalities.get(&position).copied());
+    // The copy of commitments gives the transactions of final payments only.
+    let finality = finality.or(advice.get_claimed_finality()).unwrap_or(Finality::Final);
     let (transaction, outcome) = match (&advice.certificate, indexed) {
         // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
         (Some(certificate), Some((_, outcome))) => {
@@ -306,7 +329,7 @@ async fn locate_advice(
             });
             (transaction?, outcome)
         }
-        _ => *logged.get(&position).ok_or_else(|| {
+        _ => *expired.transactions.get(&position).ok_or_else(|| {
             BackendError::Mismatch(format!(
                 "the advice has version 3, expected 2: position {position} is older than the gateway's \
                  index, so ask the sender for an advice with a certificate, and present it under the \
@@ -352,8 +375,16 @@ fn check_advice(
     let sanctions_match = SanctionsMatch::select_mark(Some(outcome), || {
         advice.record.classify_match(policy.policy())
     });
+    let currency = payment.currency;
     (id_digest.is_some() || allow_unbound_id)
-        .then_some(ValidAdvice { transaction, outcome, finality, id_digest, sanctions_match })
+        .then_some(ValidAdvice {
+            transaction,
+            outcome,
+            finality,
+            id_digest,
+            currency,
+            sanctions_match,
+        })
         .ok_or(BackendError::UnboundAdvice)
 }
 
@@ -446,6 +477,30 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[test]
+    fn rows_of_a_voidable_payment_are_those_of_a_final_one_once_every_process_reads_them_so() {
+        let key = curlew_crypto::SoftwareKeystore::from_seed(&[1; 32].into());
+        let seal = |finality, member_version| {
+            let (member, leaf) = (MemberId(1), Digest([2; 32]));
+            let advice = ValidAdvice {
+                transaction: AdvisedTransaction { position: 7, member, policy_version: 1, leaf },
+                outcome: Outcome::PASS,
+                finality,
+                id_digest: Some(Digest([3; 32])),
+                currency: "EUR".parse().unwrap(),
+                sanctions_match: None,
+            };
+            advice.seal_rows(&key, member_version)
+        };
+        let expected = seal(Finality::Final, ProtocolVersion::V5).unwrap();
+        assert_eq!(seal(Finality::Voidable, ProtocolVersion::V5), Some(expected));
+        assert_eq!(seal(Finality::Voidable, ProtocolVersion::V4), None);
+        assert_eq!(
+            seal(Finality::Final, ProtocolVersion::V4).unwrap().transaction,
+            expected.transaction
+        );
+    }
 
     #[tokio::test]
     async fn lookup_that_an_import_overtakes_is_repeated() {

@@ -152,6 +152,39 @@ fn return_needs_a_passed_original_from_its_counterparty_and_its_advice_binds_the
 }
 
 #[test]
+fn return_is_refused_in_another_currency_and_if_it_would_fail_together_with_its_original() {
+    const FAILING: &[&str] = &["line 2", "original_payment_id", "as its original would"];
+    let cluster = start_cluster("");
+    let set_limits = |rows: &str| {
+        let header = "member,counterparty,currency,transaction_limit,daily_limit";
+        cluster.write_file(
+            "limits.csv",
+            format!("{header}\n*,*,EUR,100,150\n*,*,USD,100,150\n{rows}"),
+        );
+        cluster.run_command("policy set --limits limits.csv").expect_success();
+    };
+    set_limits("");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,90"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    deliver_advices(&cluster, "p.csv", "k").expect_success();
+    let row = format!("r,m02,m01,C1,D1,9,USD,{DATE},a");
+    cluster.write_file("r.csv", format!("{PAYMENT_HEADER},original_payment_id\n{row}\n"));
+    cluster.run_command("submit r.csv").expect_error(&["line 2", "another currency"]);
+
+    // A failure of only the return names no payment.
+    set_limits("m02,m01,EUR,50,150\nm01,m02,EUR,70,150\n");
+    submit_return(&cluster, "r,m02,m01,80,a").expect_error(FAILING);
+    assert_eq!(
+        submit_return(&cluster, "r,m02,m01,60,a").expect_rows()[0]["counterparty_limit"],
+        "fail"
+    );
+    cluster.write_file("list.txt", "LISTED1\nC1\n");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    submit_return(&cluster, "s,m02,m01,9,a").expect_error(FAILING);
+    assert_eq!(cluster.run_command("verdicts").expect_rows().len(), 2);
+}
+
+#[test]
 fn any_majority_of_processes_finds_the_original_and_a_new_verification_replaces_lost_logs() {
     let cluster = start_cluster("--gateways-per-member 3");
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,9"]);

@@ -10,7 +10,9 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::harness::disks::prune_blocks;
-use crate::harness::{Execution, TIMEOUT, TestCluster, format_pacs008, select_columns, wait_until};
+use crate::harness::{
+    Execution, PAYMENT_HEADER, TIMEOUT, TestCluster, format_pacs008, select_columns, wait_until,
+};
 
 pub const DATE: &str = "2027-01-08";
 
@@ -191,7 +193,60 @@ fn voided_payment_gets_no_receipt_from_an_advice_without_its_certificate() {
     let execution = cluster.run_command("advice verify advices.json --idempotency-key k");
     let rows: Vec<Value> = serde_json::from_str(&execution.stdout).unwrap();
     assert_eq!(json!(select_columns(&rows, &["valid"])), json!([[true], [false], [false]]));
-    cluster.run_command("advice verify early.json").expect_error(&["from within the void window"]);
+    cluster.run_command("advice verify early.json").expect_error(&["voided"]);
+}
+
+#[test]
+fn advices_from_the_void_window_have_the_final_answer_after_pruning_and_the_loss_of_the_index() {
+    let cluster = start_cluster("--voidable --void-window 30s");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,9", "b,m01,m02,C1,9"]);
+    write_payments(&cluster, "q.csv", &["c,m01,m02,C1,9", "d,m01,m02,C1,9"]);
+    for (name, option) in [("p", ""), ("q", "--compact")] {
+        cluster.run_command(&format!("submit {name}.csv --wait")).expect_success();
+        let advices = cluster.run_command(&format!("advice create {name}.csv --all {option}"));
+        cluster.write_file(&format!("{name}.json"), advices.expect_success());
+    }
+    let run_until_available = |arguments: &str| {
+        let is_available = |it: &Execution| !it.stderr.contains("HTTP 503");
+        wait_until(arguments, || Some(cluster.run_command(arguments)).filter(is_available))
+    };
+    let verify = |file: &str| {
+        let execution = run_until_available(&format!("advice verify {file} --idempotency-key k"));
+        let rows: Vec<Value> = serde_json::from_str(&execution.stdout).expect(&execution.stderr);
+        json!(select_columns(&rows, &["valid", "finality"]))
+    };
+    // The full advices are first presented after the pruning, and the compact ones are retried.
+    assert_eq!(verify("q.json"), json!(vec![json!([true, "voidable"]); 2]));
+    cluster.write_file("v.csv", "member,payment_id\nm01,b\nm01,d\n");
+    assert_eq!(
+        run_and_select(&cluster, "void v.csv", &["finality"]),
+        json!([["voided"], ["voided"]])
+    );
+    // A gateway creates a full advice in place of a compact one once its floor has passed the payment.
+    write_payments(&cluster, "later.csv", &["e,m02,m01,C1,9"]);
+    cluster.run_command("submit later.csv --wait").expect_success();
+    cluster.run_command("schedule set --block-retention 4s").expect_success();
+    wait_until("the payments are below the floor of m02", || {
+        let execution = cluster.run_command("advice create later.csv --compact");
+        (serde_json::from_str::<Value>(&execution.stdout).ok()?["version"] == 2).then_some(())
+    });
+    for loses_index in [false, true] {
+        if loses_index {
+            cluster.run_command("cluster stop m02").expect_success();
+            std::fs::remove_dir_all(cluster.get_path("cluster/nodes/m02/data/index")).unwrap();
+            cluster.run_command("cluster start m02").expect_success();
+        }
+        for file in ["p.json", "q.json"] {
+            assert_eq!(verify(file), json!([[true, "final"], [false, "voided"]]), "{file}");
+        }
+        let check_return = |original: &str| {
+            let row = format!("r,m02,m01,C1,D1,9,EUR,{DATE},{original}");
+            cluster.write_file("r.csv", format!("{PAYMENT_HEADER},original_payment_id\n{row}\n"));
+            run_until_available("check r.csv")
+        };
+        check_return("c").expect_success();
+        check_return("d").expect_error(&["verified as final"]);
+    }
 }
 
 #[test]

@@ -114,7 +114,16 @@ impl AdviceLog {
             );
         }
         let gap = if is_lossless { AdviceGap::BeforeFirstStart } else { AdviceGap::Loss };
-        self.session.get_or_init(|| VerifiedSession { nonce, first_complete_position, gap });
+        // After a change of the replica count, a majority of the logs can lack the earlier rows.
+        let has_all_aliases = is_lossless
+            && first_complete_position <= 1
+            && sessions.iter().all(|it| parse_session_nonce(it.id.nonce).1 == self.replicas.count);
+        self.session.get_or_init(|| VerifiedSession {
+            nonce,
+            first_complete_position,
+            gap,
+            has_all_aliases,
+        });
         Ok(())
     }
 

@@ -527,3 +527,38 @@ fn added_process_is_not_uninvolved_after_it_has_missed_another_majority() {
         assert_eq!([(); 2].map(|()| fixture.run_session([1])), [[Unknown]; 2]);
     }
 }
+
+fn create_rows(alias: u64) -> Option<FinalAdvice> {
+    let transaction = SealedTransaction { leaf: Digest([1; 32]), metadata: [2; 16] };
+    Some(FinalAdvice { transaction, alias: Some((alias, transaction)) })
+}
+
+#[test]
+fn retry_stores_the_rows_that_the_first_presentation_lacked() {
+    let mut fixture = Fixture::create();
+    let (log, key_tag) = (fixture.start_log().unwrap(), Some(Tag([1; 16])));
+    let commands = [
+        AdviceCommand::Grant(1, key_tag, None),
+        AdviceCommand::Confirm(1),
+        AdviceCommand::Grant(1, key_tag, create_rows(FIRST_ALIAS)),
+    ];
+    assert_eq!(log.apply_commands(&commands).unwrap()[1].presentation, Retried);
+    for number in [1, FIRST_ALIAS] {
+        assert!(log.find_transaction(number).unwrap().transaction.is_some(), "{number}");
+    }
+}
+
+#[test]
+fn only_a_log_that_never_had_a_gap_denies_an_alias() {
+    let find_alias = |fixture: &mut Fixture| {
+        fixture.start_log().unwrap().find_transaction(FIRST_ALIAS).unwrap().presentation
+    };
+    let mut complete = Fixture::create();
+    assert_eq!([(); 2].map(|()| find_alias(&mut complete)), [First; 2]);
+    complete.replace_files(&Files::new());
+    for mut fixture in [complete, Fixture::create_added_process()] {
+        assert_ne!(find_alias(&mut fixture), First);
+        fixture.restore_log(&[(1, Some("a"))]).unwrap();
+        assert_ne!(find_alias(&mut fixture), First);
+    }
+}
