@@ -12,7 +12,7 @@ Only other members' payments had anonymity sets, because an own position seemed 
 
 | traffic | now |
 | --- | --- |
-| the members, the status, the policy and a day's report | They wait for the periodic query, so every client is silent, also one that a member wrote. |
+| the members, the status, the policy, a day's report, and the lookup of an array, which `submit` sends for invalid rows | They wait for the periodic query, so every client is silent, also one that a member wrote. |
 | own certificates and the leaves of compact advices | They are fetched by anonymity sets of own payments, and cached. Leaves are checked against the index's commitment root, which saves a signature check for each block. |
 | `advice create --all --counterparty` | It creates the advice of every row, and prints the selected ones. |
 

@@ -379,6 +379,8 @@ impl Pipeline {
         self.ineligible_tags.extend(&output.ineligible_tags);
         if output.records.is_empty() {
             entry.remove();
+            // Nothing of it is sent, and a gap would show ledger nodes a payment to an ineligible member.
+            self.next_sequence -= u64::from(output.sequence + 1 == self.next_sequence);
             return None;
         }
         let submission = entry.into_mut();
@@ -444,6 +446,34 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn submission_of_only_ineligible_payments_leaves_no_gap_in_the_sequence_numbers() {
+        let (mut pipeline, id_tags) =
+            (Pipeline { next_sequence: 6, ..Default::default() }, vec![Tag([1; 16])]);
+        let submission = OutstandingSubmission {
+            policy_version: 1,
+            start_ms: 0,
+            id_tags: id_tags.clone(),
+            byte_count: 0,
+            has_placeholders: false,
+            committed: None,
+        };
+        pipeline.submissions.insert(5, submission);
+        let output = Committed {
+            session: 1,
+            sequence: 5,
+            entry: Vec::new(),
+            key_seed: [0; 32].into(),
+            records: Vec::new(),
+            payments: Vec::new(),
+            invalid_tags: Vec::new(),
+            ineligible_tags: id_tags,
+        };
+        let now = Now { time_ms: 0, height: 0, block_time_ms: 0 };
+        assert!(pipeline.handle_committed(now, output).is_none());
+        assert_eq!(pipeline.next_sequence, 5);
+    }
 
     #[test]
     fn block_interval_is_the_shorter_of_the_last_two() {

@@ -133,7 +133,8 @@ pub(crate) async fn get_payment<B: GatewayBackend>(
     query: QueryResult<PaymentQuery>,
 ) -> Result<(View, Json<PaymentLookup>), ApiError> {
     let Query(PaymentQuery { payment_id }) = query?;
-    let (view, mut results) = find_payments(&gateway, vec![payment_id]).await?;
+    let (view, mut results) =
+        find_payments(&gateway, vec![payment_id], RecencyQuery::Immediate).await?;
     Ok((view, Json(results.remove(0)?)))
 }
 
@@ -148,7 +149,8 @@ pub(crate) async fn look_up_payments<B: GatewayBackend>(
 ) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
     let items = read_selectors(&gateway, request).await?;
     let payment_ids = items.iter().flatten().map(|it| it.get_payment_id().to_owned()).collect();
-    let (view, lookups) = find_payments(&gateway, payment_ids).await?;
+    // A client looks up the invalid rows of a submission, which must stay hidden.
+    let (view, lookups) = find_payments(&gateway, payment_ids, RecencyQuery::Periodic).await?;
     let (mut lookups, mut records, mut indices) = (lookups.into_iter(), Vec::new(), Vec::new());
     let mut results = Vec::from_iter(items.into_iter().enumerate().map(|(index, item)| {
         let (selector, lookup) = (item?, lookups.next().expect("each id has one"));
@@ -180,8 +182,9 @@ fn create_absence_error(view: &View) -> ApiError {
 async fn find_payments<B: GatewayBackend>(
     gateway: &Gateway<B>,
     payment_ids: Vec<String>,
+    query: RecencyQuery,
 ) -> Result<(View, Vec<Result<PaymentLookup, ApiError>>), ApiError> {
-    let mut view = gateway.open_view(RecencyQuery::Immediate).await;
+    let mut view = gateway.open_view(query).await;
     let results = gateway.await_backend(gateway.backend.get_payments(&payment_ids)).await?;
     let mut errors = results.iter().filter_map(|result| result.as_ref().err());
     let gap = errors

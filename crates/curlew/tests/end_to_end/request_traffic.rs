@@ -35,7 +35,6 @@ const DECLARED_OPERATIONS: &[&str] = &[
     "get /v1/verdicts",
     "get /v1/verdicts/stream",
     "post /v1/advice",
-    "post /v1/payments/lookup",
     "post /v1/payments/void",
     "post /v1/statements",
 ];
@@ -48,6 +47,7 @@ const SILENT_COMMANDS: [&[&str]; 2] = [
         "submit sent.csv --wait",
         "advice verify full.json --idempotency-key a",
         "advice verify compact.json --idempotency-key a",
+        "lookup sent.csv --failed",
         "exposure DATE",
         "day report DATE",
         "policy show",
@@ -59,7 +59,6 @@ const SILENT_COMMANDS: [&[&str]; 2] = [
 /// The commands of m01 with declared traffic. Each runs for two files in turn.
 const DECLARED_COMMANDS: &[&str] = &[
     "submit p.csv --wait",
-    "lookup p.csv --failed",
     "verdicts --member m01 --date DATE --failed",
     "certificate --member m01 --date DATE --failed",
     "policy show --versions",
@@ -74,6 +73,7 @@ payments, day = json.load(open("sent.json")), datetime.date.fromisoformat(sys.ar
 client.check_payments(payments)
 client.submit_payments(payments, as_of=client.get_next_position())
 client.verify_advices(json.load(open("full.json")), "a")
+client.look_up_payments(["a", "unknown"])
 client.get_day_headroom(day)
 client.get_day_report(day)
 "#;
@@ -228,6 +228,12 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
         fixture.assert_silent(command, || drop(fixture.run_as_member("m01", command)));
     };
     SILENT_COMMANDS[0].iter().for_each(assert_silent_command);
+    cluster.write_payments("invalid.csv", &[format_row("b", "m01,m99")]);
+    fixture.assert_silent("submit invalid.csv", || {
+        cluster
+            .run_offline("submit invalid.csv --config cluster/clients/m01.toml")
+            .expect_error(&["counterparty"]);
+    });
     fixture.assert_silent("the Python client", || {
         let mut command = Command::new("python3");
         command.args(["-B", "-c", PYTHON_CALLS, DATE]).env("PYTHONPATH", PYTHON_DIRECTORY);
@@ -259,6 +265,7 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
                 "/v1/reaudits/certificate" => {
                     ("?position=1&rule=sanctions&policy_version=1", &Value::Null)
                 }
+                "/v1/payments/lookup" => ("", &json!(["a", "unknown"])),
                 "/v1/statements/check" => ("", &statement),
                 "/v1/viewer-tokens" => ("?valid_seconds=60", &Value::Null),
                 _ => ("", &payments),
