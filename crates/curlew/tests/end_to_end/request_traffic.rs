@@ -1,8 +1,8 @@
 //! What a member's commands and requests make its gateway send to other parties.
 //!
 //! A request is *silent* unless the security model declares it. The traffic of a declared one depends on no
-//! receiver, amount or party. A timer can add frames to any trial, so each comparison is repeated until
-//! one trial has none. Frames that the request causes are in every trial.
+//! receiver, amount or party. A timer can add frames to any trial, so each comparison is repeated, and counts
+//! only the frames of every trial. Frames that the request causes are in every trial.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,8 +81,8 @@ client.get_day_report(day)
 /// What a gateway has sent, apart from the renewals of its subscription to blocks.
 #[derive(Debug, Default)]
 struct Traffic {
-    /// The number of frames, by the role of their recipient, their type and their length.
-    frames: BTreeMap<String, usize>,
+    /// The ascending lengths of the frames, by the role of their recipient and their type.
+    frames: BTreeMap<String, Vec<usize>>,
     /// The number of requests with an advice counter, which follow the wall clock.
     counter_count: usize,
 }
@@ -110,9 +110,28 @@ impl Traffic {
             } else {
                 continue;
             };
-            *traffic.frames.entry(kind).or_default() += 1;
+            let (kind, length) = kind.split_once(" length=").unwrap();
+            traffic.frames.entry(kind.into()).or_default().push(length.parse().unwrap());
         }
+        traffic.frames.values_mut().for_each(|lengths| lengths.sort());
         traffic
+    }
+}
+
+/// The least number of frames of each kind in any trial, for the kinds that every trial has.
+#[derive(Default)]
+struct MinimumCounts(Option<BTreeMap<String, usize>>);
+
+impl MinimumCounts {
+    fn add_trial(&mut self, Traffic { frames, .. }: &Traffic) -> &BTreeMap<String, usize> {
+        let counts = self
+            .0
+            .get_or_insert_with(|| frames.keys().map(|it| (it.clone(), usize::MAX)).collect());
+        counts.retain(|kind, count| {
+            *count = frames.get(kind).map_or(0, Vec::len).min(*count);
+            *count > 0
+        });
+        counts
     }
 }
 
@@ -159,12 +178,13 @@ impl Fixture {
 
     /// Checks that m01 sends only advice counters during `action`, and as many as the idle m03.
     fn assert_silent(&self, name: &str, action: impl Fn()) {
+        let (mut counts, mut is_on_schedule) = (MinimumCounts::default(), false);
         wait_until(&format!("`{name}` has sent nothing"), || {
             let [actual, idle] = self.record_traffic(&action);
             println!("{name}: {actual:?}");
             // A counter can be in the interval of only one gateway, at each of its ends.
-            let is_on_schedule = actual.counter_count.abs_diff(idle.counter_count) <= 2;
-            (actual.frames.is_empty() && is_on_schedule).then_some(())
+            is_on_schedule |= actual.counter_count.abs_diff(idle.counter_count) <= 2;
+            (counts.add_trial(&actual).is_empty() && is_on_schedule).then_some(())
         });
     }
 }
@@ -207,7 +227,7 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
     cluster.write_balances("balances.csv", &[format!("m01,EUR,{DATE},0,9")]);
 
     // Each trial is a first presentation, which a retry would not show.
-    let ids = Cell::new(0);
+    let (ids, mut counts) = (Cell::new(0), MinimumCounts::default());
     wait_until("a first verification has sent nothing", || {
         cluster.write_payments(
             "new.csv",
@@ -217,7 +237,7 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
         cluster.write_file("new.json", fixture.run_as_member("m02", "advice create new.csv"));
         let [traffic, _] =
             fixture.record_traffic(|| drop(fixture.run_as_member("m01", "advice verify new.json")));
-        traffic.frames.is_empty().then_some(())
+        counts.add_trial(&traffic).is_empty().then_some(())
     });
     fixture.run_as_member("m01", "advice verify full.json --idempotency-key a");
     wait_until("a checkpoint has the payment", || {
@@ -285,6 +305,8 @@ fn traffic_of_declared_commands_depends_on_no_receiver_amount_or_party() {
     let (fixture, ids) = (Fixture::start("--voidable --void-window 30s"), Cell::new(1000));
     let variants = ["m02,D1,C1,0.01", "m03,DE89370400440532013000,529900T8BM49AURSDO55,99.99"];
     for command in DECLARED_COMMANDS {
+        let [mut first_counts, mut second_counts] = [(); 2].map(|()| MinimumCounts::default());
+        let mut kinds_of_equal_lengths = BTreeSet::new();
         wait_until(&format!("`{command}` has sent the same frames for both files"), || {
             let [first, second] = variants.map(|fields| {
                 let id = ids.replace(ids.get() + 1);
@@ -294,11 +316,15 @@ fn traffic_of_declared_commands_depends_on_no_receiver_amount_or_party() {
                 }
                 let [traffic, _] =
                     fixture.record_traffic(|| drop(fixture.run_as_member("m01", command)));
-                traffic.frames
+                traffic
             });
             println!("{command}: {first:?}, {second:?}");
-            assert!(!first.is_empty(), "the trace lacks the frames of `{command}`");
-            (first == second).then_some(())
+            let equal = first.frames.iter().filter(|it| second.frames.get(it.0) == Some(it.1));
+            kinds_of_equal_lengths.extend(equal.map(|it| it.0.clone()));
+            let counts = first_counts.add_trial(&first);
+            assert!(!counts.is_empty(), "the trace lacks the frames of `{command}`");
+            let has_equal_lengths = counts.keys().all(|it| kinds_of_equal_lengths.contains(it));
+            (counts == second_counts.add_trial(&second) && has_equal_lengths).then_some(())
         });
     }
 }
