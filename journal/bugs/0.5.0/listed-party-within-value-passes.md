@@ -47,3 +47,4 @@ The limit of 7 letters, and that a name ends at a closing bracket, were chosen f
 **Tests.** `parts.rs` and `properties.rs` in `curlew-formats/tests/screening`, and `payment_has_the_screening_keys_of_the_member_version_at_its_position` in the simulator's `upgrades.rs`.
 The property found what no script had: Han names of two characters as a part (44 of 20,000 cases), an IBAN by chance that hid an LEI or a number (17 of 500,000), and `BIC IMOUIRPE`, which as a whole is another BIC (6 of 2 million).
 10 million cases then had 5 passes: a labelled number with the check digits of an LEI, and Greek names whose letters all look like Latin ones.
+With those fixed, the same 10 million cases had none. The rule for a closing bracket came later, and ran only with the 20,000 cases of CI.
