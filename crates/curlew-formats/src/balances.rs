@@ -6,13 +6,14 @@ mod combination;
 mod csv_reader;
 mod dates;
 mod entries;
+mod idle_days;
 mod pages;
 mod signs;
 mod statement;
 
 use std::io::Read;
 
-pub use csv_reader::BALANCE_COLUMNS;
+pub use csv_reader::{BALANCE_COLUMNS, INFERRED_COLUMN};
 use curlew_rules::{Currency, SettlementDate, StatementRecord};
 pub use dates::DateRange;
 pub use signs::PossibleSign;
@@ -44,7 +45,8 @@ pub struct BalanceFile {
     /// statements that continue one another are combined.
     pub statements: Vec<(u64, StatementRecord)>,
     /// The further days on which a camt.053 shows an unchanged balance, such as a weekend. The member
-    /// owes such a statement only if the network has payments on that day.
+    /// owes such a statement only if the network has payments on that day. The file does not state these
+    /// balances, so a caller must check them against other data.
     pub idle_statements: Vec<(u64, StatementRecord)>,
     /// The `statements` that may also cover an earlier day, each with that day: their opening balance
     /// is not later, and their entries do not rule it out. A caller must check them against other data.
@@ -82,6 +84,10 @@ struct BalanceRow {
     /// What orders the statements of one day, most significant first: the start of the period, the
     /// electronic and the legal sequence number, the page number and the creation time.
     sequence: [Option<i64>; 5],
+    /// Whether the bank marks the statement as a copy or a duplicate.
+    is_copy: bool,
+    /// Whether a table marks the row as one of [`BalanceFile::idle_statements`].
+    is_inferred: bool,
     idle_days: Option<IdleDays>,
     /// An earlier day that the row may also cover.
     ambiguous_date: Option<SettlementDate>,
@@ -146,8 +152,11 @@ pub fn read_balances(
     if rows.is_empty() {
         return Err(InputError::new("the file has no balances"));
     }
-    let mut statements = combination::combine_rows(&rows, &mut warnings)?;
-    let [business_days, mut other_days] = combination::list_idle_days(&statements)?;
+    let (inferred_rows, stated_rows): (Vec<_>, Vec<_>) =
+        rows.iter().partition(|row| row.is_inferred);
+    let mut statements = combination::combine_rows(&stated_rows, &mut warnings)?;
+    let [business_days, mut other_days] =
+        idle_days::list_idle_days(&stated_rows, &statements, &inferred_rows)?;
     other_days.retain(|row| options.days.is_none_or(|days| days.contains(row.date)));
     let ambiguous_statements = statements
         .iter()
@@ -184,6 +193,11 @@ fn build_missing_page_error(line: u64) -> InputError {
 }
 
 impl BalanceRow {
+    /// Returns what one statement is filed for.
+    fn get_key(&self) -> (String, Currency, SettlementDate) {
+        (self.member.to_ascii_lowercase(), self.currency, self.date)
+    }
+
     fn to_record(&self) -> (u64, StatementRecord) {
         (self.line, StatementRecord::new(&self.member, self.currency, self.date, self.balances))
     }

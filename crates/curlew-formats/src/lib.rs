@@ -18,8 +18,8 @@ mod table;
 mod xml;
 
 pub use balances::{
-    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, PossibleSign, is_balance_file,
-    read_balances,
+    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, INFERRED_COLUMN, PossibleSign,
+    is_balance_file, read_balances,
 };
 pub use error::InputError;
 pub use limits::read_limits;

@@ -638,3 +638,118 @@ fn one_stated_day_contradicts_the_statements_of_two() {
     assert_error(read_with_days(&statements, "09"), "they cover several days");
     assert_days(&statements, &["08 500 510", "09 510 520"]);
 }
+
+fn format_idle_days(file: &BalanceFile) -> Vec<String> {
+    format_days(&BalanceFile { statements: file.idle_statements.clone(), ..BalanceFile::default() })
+}
+
+#[test]
+fn resent_statement_counts_once_although_its_balances_are_equal() {
+    let format_copy = |hour: u8, fields: &str| {
+        let withdrawal = format_entry(2, 30).replace("CRDT", "DBIT");
+        let balances = format_balance("OPBD", 1, 500) + &format_balance("CLBD", 2, 500);
+        let period = format_period("01T00:00", "02T23:59");
+        format!(
+            "{fields}<CreDtTm>2027-03-03T0{hour}:00:00</CreDtTm>{period}{balances}{}{withdrawal}",
+            format_entry(1, 30)
+        )
+    };
+    for fields in ["", "<ElctrncSeqNb>7</ElctrncSeqNb>", "<CpyDplctInd>DUPL</CpyDplctInd>"] {
+        let file = read_statements(&[format_copy(1, fields), format_copy(9, fields)]).unwrap();
+        assert_eq!(format_days(&file), ["01 500 530", "02 530 500"], "{fields}");
+    }
+}
+
+#[test]
+fn duplicate_continues_no_statement_that_has_restored_its_opening_balance() {
+    let format_part = |hour: u8, mark: &str, opening, closing| {
+        let balances = format_balance("OPBD", 8, opening) + &format_balance("CLBD", 8, closing);
+        format!("<CreDtTm>2027-03-08T0{hour}:00:00</CreDtTm>{mark}{balances}")
+    };
+    for (mark, expected) in [("<CpyDplctInd>DUPL</CpyDplctInd>", "08 500 500"), ("", "08 500 530")]
+    {
+        let parts = [
+            format_part(1, "", 500, 530),
+            format_part(2, "", 530, 500),
+            format_part(3, mark, 500, 530),
+        ];
+        assert_eq!(format_days(&read_statements(&parts).unwrap()), [expected]);
+    }
+}
+
+#[test]
+fn statement_of_a_monday_implies_its_weekend_with_any_period() {
+    for (period, code, opening_day) in [
+        (String::new(), "PRCD", 5),
+        (format_period("08T00:00", "08T23:59"), "PRCD", 5),
+        (format_period("05T18:45", "08T18:00"), "PRCD", 5),
+        (format_period("05T18:45", "08T18:00"), "OPBD", 8),
+    ] {
+        let file =
+            read_statements(&[format_statement(&period, code, opening_day, &[(8, 30)])]).unwrap();
+        assert_eq!(format_days(&file), ["08 500 530"], "{period}");
+        assert_eq!(format_idle_days(&file), ["06 500 500", "07 500 500"], "{period}");
+    }
+}
+
+#[test]
+fn statement_within_a_longer_one_removes_no_day_and_must_agree() {
+    let week =
+        format_statement(&format_period("01T00:00", "08T23:59"), "OPBD", 1, &[(1, 10), (5, 20)]);
+    let expected = format_days(&read_statements(std::slice::from_ref(&week)).unwrap());
+    let format_day =
+        |day, balance| format_balance("OPBD", day, balance) + &format_balance("CLBD", day, balance);
+    for (day, balance) in [(2, 510), (3, 510), (4, 510), (8, 530)] {
+        for mut statements in
+            [[week.clone(), format_day(day, balance)], [format_day(day, balance), week.clone()]]
+        {
+            let file = read_statements(&statements).unwrap();
+            let mut actual = format_days(&file);
+            actual.sort();
+            assert_eq!((&actual, file.idle_statements.len()), (&expected, 2), "day {day}");
+            statements = [week.clone(), format_day(day, 999)];
+            assert_error(read_statements(&statements), "has other balances");
+        }
+    }
+}
+
+#[test]
+fn closing_balance_that_repeats_the_previous_one_gives_no_row() {
+    let statement = format_balance("CLBD", 5, 500) + &format_statement("", "PRCD", 5, &[(8, 30)]);
+    assert_eq!(format_days(&read_statements(&[statement]).unwrap()), ["08 500 530"]);
+}
+
+#[test]
+fn entry_whose_date_depends_on_a_change_of_the_offset_is_not_guessed() {
+    let period = "<FrToDt><FrDtTm>2027-03-04T00:00:00+02:00</FrDtTm><ToDtTm>2027-03-08T23:59:59+01:00</ToDtTm></FrToDt>";
+    let read_with_time = |time: &str| {
+        let statement = format_statement(period, "OPBD", 4, &[(5, 30)]);
+        read_statements(&[
+            statement.replace("<Dt>2027-03-05</Dt>", &format!("<DtTm>2027-03-04T{time}</DtTm>"))
+        ])
+    };
+    assert_eq!(format_days(&read_with_time("23:30:00Z").unwrap())[1], "05 500 530");
+    assert_error(read_with_time("22:30:00Z"), NOT_CERTAIN);
+}
+
+#[test]
+fn days_that_an_error_names_are_accepted() {
+    let statements = [format_statement("", "PRCD", 5, &[(6, 10), (8, 20)])];
+    assert_error(
+        read_statements(&statements),
+        "it starts on 2027-03-06, and its last day may be 2027-03-08",
+    );
+    assert_eq!(
+        format_days(&read_with_days(&statements, "06..08").unwrap()),
+        ["06 500 510", "08 510 530"]
+    );
+}
+
+#[test]
+fn inferred_row_of_a_table_is_idle_and_yields_to_a_stated_one() {
+    let table = "member,currency,settlement_date,opening_balance,closing_balance,inferred\n\
+        m01,JPY,2027-03-06,500,500,TRUE\nm01,JPY,2027-03-07,500,500,true\nm01,JPY,2027-03-07,500,510,\n";
+    let file = read_balances(table.as_bytes(), &BalanceOptions::default()).unwrap();
+    assert_eq!([format_days(&file), format_idle_days(&file)], [["07 500 510"], ["06 500 500"]]);
+    assert!(file.warnings.is_empty(), "{:?}", file.warnings);
+}

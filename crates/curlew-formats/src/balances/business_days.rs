@@ -267,10 +267,9 @@ impl Statement {
             1 => format!("{first} or {last}"),
             _ => format!("any from {first} to {last}"),
         };
-        match self.get_start().filter(|start| start.date < first) {
-            Some(start) => {
-                format!("it starts on {}, and its last day may be {candidates}", start.date)
-            }
+        let opening_day = self.get_opening_day().filter(|_| self.period.is_none());
+        match opening_day.or(self.get_start().map(|it| it.date)).filter(|&start| start < first) {
+            Some(start) => format!("it starts on {start}, and its last day may be {candidates}"),
             None => format!("its day may be {candidates}"),
         }
     }
@@ -280,12 +279,12 @@ impl Statement {
             return self.build_daily_rows(days, |entry| Some(entry.date)).map_err(str::to_owned);
         }
         // The balance is unchanged between an earlier opening balance and the entries.
-        let is_unchanged = self.period.is_none()
-            && self.has_all_entries()
-            && self.entries.has_only_dates(|date| date == days.last);
+        let is_unchanged =
+            self.has_all_entries() && self.entries.has_only_dates(|date| date == days.last);
         let earliest_date = add_days(days.last, -i64::from(MAX_DAY_COUNT));
-        let idle_days = self.opening.filter(|_| is_unchanged).map(|opening| IdleDays {
-            first_date: add_days(opening.date, 1).max(earliest_date),
+        let starts = self.opening.into_iter().chain(self.period.map(|it| it.start));
+        let idle_days = starts.min().filter(|_| is_unchanged).map(|start| IdleDays {
+            first_date: add_days(start.date, 1).max(earliest_date),
             is_within_period: false,
         });
         let ambiguous_date = self.find_ambiguous_date();
@@ -379,11 +378,13 @@ impl Statement {
         if !self.has_all_entries() {
             return Err(REASON);
         }
-        let idle_days = Some(IdleDays { first_date: days.first, is_within_period: true });
+        let mut next_date = days.first;
         let (mut balance, is_intermediate) = (self.balances[0], self.get_page_breaks());
         let rows = amounts_by_day.into_iter().map(|(date, amount)| {
             let balances = [balance, balance + amount];
             balance += amount;
+            let first_date = std::mem::replace(&mut next_date, add_days(date, 1));
+            let idle_days = Some(IdleDays { first_date, is_within_period: true });
             BalanceRow { date, balances, is_intermediate, idle_days, ..self.pages[0].clone() }
         });
         Ok(rows.collect())

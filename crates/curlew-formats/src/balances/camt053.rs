@@ -129,7 +129,10 @@ fn convert_parts(
     mut entries: EntrySums,
     member: &str,
 ) -> Result<Vec<Statement>, InputError> {
-    let (period, pairs) = (read_period(statement)?, pair_booked_balances(statement)?);
+    let (period, mut pairs) = (read_period(statement)?, pair_booked_balances(statement)?);
+    if pairs.len() > 1 && is_previous_closing(pairs[0], period, &entries)? {
+        pairs.remove(0);
+    }
     let parts = pairs.iter().enumerate().map(|(index, &[opening, closing])| {
         let closing_date = (WrittenDate::read_child(closing, "Dt")?.or(period.map(|it| it.end)))
             .ok_or_else(|| closing.build_error("Dt", "is missing"))?;
@@ -153,6 +156,24 @@ fn convert_parts(
         })
     });
     parts.collect()
+}
+
+/// Whether a `CLBD` only repeats the `PRCD` of its date, and so ends no day of the statement.
+fn is_previous_closing(
+    [opening, closing]: [&Element; 2],
+    period: Option<Period>,
+    entries: &EntrySums,
+) -> Result<bool, InputError> {
+    let read_date =
+        |balance| Ok::<_, InputError>(WrittenDate::read_child(balance, "Dt")?.map(|it| it.date));
+    let Some(date) = read_date(closing)? else { return Ok(false) };
+    Ok(has_code(opening, "PRCD")
+        && read_date(opening)? == Some(date)
+        && parse_signed_amount(opening)? == parse_signed_amount(closing)?
+        && period.is_none_or(|it| {
+            it.start.date > date || (it.start.date == date && !it.start.is_midnight())
+        })
+        && entries.iter_bookings().all(|it| it.date > date))
 }
 
 /// Returns each closing balance with its opening balance. At a page break, either may be an interim balance.
@@ -246,6 +267,8 @@ fn convert_balances(
         account: Some(account.to_owned()),
         index: 0,
         sequence: read_sequence(statement, header),
+        is_copy: statement.find("CpyDplctInd").is_some(),
+        is_inferred: false,
         idle_days: None,
         ambiguous_date: None,
     })

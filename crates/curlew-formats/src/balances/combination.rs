@@ -1,22 +1,18 @@
 //! Turns the rows of a balance file into one statement for each member, currency and date.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use curlew_rules::SettlementDate;
-
-use super::dates::is_weekday;
-use super::{BalanceRow, MAX_ROW_COUNT, build_missing_page_error, build_row_count_error};
+use super::{BalanceRow, build_missing_page_error};
 use crate::InputError;
 
 /// Returns the statements by member, currency and date.
 pub(super) fn combine_rows(
-    rows: &[BalanceRow],
+    rows: &[&BalanceRow],
     warnings: &mut Vec<String>,
 ) -> Result<Vec<BalanceRow>, InputError> {
     let mut rows_by_key = BTreeMap::<_, Vec<_>>::new();
-    for row in rows {
-        let key = (row.member.to_ascii_lowercase(), row.currency, row.date);
-        rows_by_key.entry(key).or_default().push(row);
+    for &row in rows {
+        rows_by_key.entry(row.get_key()).or_default().push(row);
     }
     let mut statements: Vec<BalanceRow> = Vec::new();
     for rows in rows_by_key.into_values() {
@@ -39,12 +35,23 @@ pub(super) fn order_rows<'a>(rows: &[&'a BalanceRow]) -> Result<Vec<&'a BalanceR
 
 /// Returns the distinct `rows` of one day, ordered by the sequence fields that all of them have.
 fn sort_rows<'a>(rows: &[&'a BalanceRow]) -> Vec<&'a BalanceRow> {
-    let mut seen_rows = HashSet::new();
+    let mut creation_times = HashMap::<_, HashSet<_>>::new();
     let mut rows = rows.to_vec();
-    // Without a sequence field, a balance that returns to an earlier value looks like a repetition.
+    rows.sort_by_key(|row| row.is_copy);
     rows.retain(|&row| {
-        row.sequence.iter().all(Option::is_none)
-            || seen_rows.insert((&row.account, row.sequence, row.balances, row.is_intermediate))
+        let [start, electronic_number, legal_number, page, creation_time] = row.sequence;
+        let numbers = [start, electronic_number, legal_number, page];
+        let times = creation_times
+            .entry((&row.account, numbers, row.balances, row.is_intermediate))
+            .or_default();
+        // A bank resends a statement with a later creation time. Otherwise, a balance that returns to an earlier
+        // value looks like a repetition, and only that time tells them apart.
+        let is_identified = row.is_copy
+            || electronic_number.or(legal_number).is_some()
+            || (start.is_some() && row.balances[0] == row.balances[1]);
+        let is_first = times.is_empty();
+        let has_new_time = times.insert(creation_time) || row.sequence.iter().all(Option::is_none);
+        is_first || (has_new_time && !is_identified)
     });
     rows.sort_by_key(|row| (row.is_intermediate[0], !row.is_intermediate[1]));
     for index in (0..rows[0].sequence.len()).rev() {
@@ -76,38 +83,4 @@ fn join_rows(rows: &[&BalanceRow]) -> Result<(BalanceRow, Vec<String>), InputErr
         }
     }
     Ok((first, warnings))
-}
-
-/// Returns the days without entries that `statements`, in the order of [`combine_rows`], cover: the
-/// weekdays of a statement of several days, and then all others.
-pub(super) fn list_idle_days(
-    statements: &[BalanceRow],
-) -> Result<[Vec<BalanceRow>; 2], InputError> {
-    let (mut business_days, mut other_days) = (Vec::new(), Vec::new());
-    for (index, statement) in statements.iter().enumerate() {
-        let Some(idle_days) = statement.idle_days else { continue };
-        let mut first_date = idle_days.first_date;
-        if let Some(previous) = statements[..index].last()
-            && previous.member.eq_ignore_ascii_case(&statement.member)
-            && previous.currency == statement.currency
-            && previous.date >= first_date
-        {
-            if previous.balances[1] != statement.balances[0] {
-                continue;
-            }
-            first_date = SettlementDate(previous.date.0 + 1);
-        }
-        for date in (first_date.0..statement.date.0).map(SettlementDate) {
-            let row =
-                BalanceRow { date, balances: [statement.balances[0]; 2], ..statement.clone() };
-            match idle_days.is_within_period && is_weekday(date) {
-                true => business_days.push(row),
-                false => other_days.push(row),
-            }
-        }
-        if statements.len() + business_days.len() + other_days.len() > MAX_ROW_COUNT {
-            return Err(build_row_count_error(statement.line));
-        }
-    }
-    Ok([business_days, other_days])
 }

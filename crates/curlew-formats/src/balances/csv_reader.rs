@@ -14,6 +14,9 @@ use crate::table::{
 pub const BALANCE_COLUMNS: [&str; 5] =
     ["member", "currency", "settlement_date", "opening_balance", "closing_balance"];
 
+/// The optional column in which `true` marks a day that a converted camt.053 only implies.
+pub const INFERRED_COLUMN: &str = "inferred";
+
 pub(super) fn has_balance_column(source: &Source) -> bool {
     let has_column = |column| Header::find(source, &[column]).is_ok();
     BALANCE_COLUMNS[3..].iter().copied().any(has_column) && !has_column("payment_id")
@@ -26,8 +29,10 @@ pub(super) fn read_rows(
 ) -> Result<Vec<IgnoredColumn>, InputError> {
     let header = Header::find(&source, &BALANCE_COLUMNS)?;
     let indices = header.get_indices(BALANCE_COLUMNS)?;
-    let ignored_columns = (header.list_other_columns(&indices).into_iter())
-        .map(|(index, title)| Ok((index, IgnoredColumn::new(&title)?)));
+    let [inferred_index] = header.get_indices([INFERRED_COLUMN])?;
+    let ignored_columns =
+        (header.list_other_columns(&[&indices[..], &[inferred_index]].concat()).into_iter())
+            .map(|(index, title)| Ok((index, IgnoredColumn::new(&title)?)));
     let mut ignored_columns = (ignored_columns.collect::<Result<Vec<_>, InputError>>())
         .map_err(|error| error.with_line(header.line))?;
     let (mut amounts, mut dates) = (AmountReader::new(header.separator), DateReader::default());
@@ -41,7 +46,17 @@ pub(super) fn read_rows(
         for (index, column) in &mut ignored_columns {
             column.observe_cell(row.line, unescape_spreadsheet_text(row.get(*index)))?;
         }
-        parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)
+        let is_inferred = match &*row.get(inferred_index).to_ascii_lowercase() {
+            "" | "false" => false,
+            "true" => true,
+            _ => {
+                return Err(InputError::new("expected true, false or an empty cell")
+                    .with_field(INFERRED_COLUMN));
+            }
+        };
+        let row =
+            parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)?;
+        Ok(BalanceRow { is_inferred, ..row })
     })? {
         add_row(row)?;
     }
@@ -81,6 +96,8 @@ fn parse_row(
         account: None,
         index: 0,
         sequence: Default::default(),
+        is_copy: false,
+        is_inferred: false,
         idle_days: None,
         ambiguous_date: None,
     })

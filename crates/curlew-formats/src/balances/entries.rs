@@ -40,12 +40,19 @@ impl EntryDate {
     fn read(entry: &Element, period: Option<Period>) -> Option<Self> {
         let [booking, value] =
             ["BookgDt", "ValDt"].map(|name| WrittenDate::read_child(entry, name).ok().flatten());
-        let booking = booking.map(|booking| match period {
-            Some(period) if booking.offset_seconds != period.end.offset_seconds => {
-                booking.to_zone_of(period.start)
+        let booking = match booking.zip(period) {
+            Some((booking, Period { start, end }))
+                if ![start, end].iter().any(|it| it.offset_seconds == booking.offset_seconds) =>
+            {
+                // The file does not say when in its period the offset has changed.
+                let local = booking.to_zone_of(start);
+                Some(
+                    (local.date == booking.to_zone_of(end).date || end.offset_seconds.is_none())
+                        .then_some(local)?,
+                )
             }
             _ => booking,
-        });
+        };
         let date = booking.or(value)?.date;
         let cycle_seconds = (booking.and_then(|booking| booking.seconds).zip(period))
             .map(|(seconds, period)| seconds - period.start.seconds.unwrap_or(0));
