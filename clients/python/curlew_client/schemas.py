@@ -188,10 +188,12 @@ class StatementRecord(TypedDict):
 
 class StatementCheck(TypedDict):
     currency: str
+    differs_from_previous_closing: NotRequired[bool]
     discrepancy: str
     expected_closing_balance: str
     matches_previous_closing: NotRequired[bool]
     matches_totals: bool
+    replaces_statement: NotRequired[bool]
     settlement_date: str
     written_off: NotRequired[bool]
 

@@ -104,6 +104,12 @@ pub struct StatementCheck {
     /// the member has filed for the preceding year. A submission's result omits it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub matches_previous_closing: bool,
+    /// Present if there is such a statement, and it has another closing balance. A submission's result omits it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub differs_from_previous_closing: bool,
+    /// Present if the member has filed other balances for the currency and day. A submission's result omits it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces_statement: bool,
 }
 
 impl StatementCheck {
@@ -121,6 +127,8 @@ impl StatementCheck {
             matches_totals: discrepancy == 0,
             written_off,
             matches_previous_closing: false,
+            differs_from_previous_closing: false,
+            replaces_statement: false,
         }
     }
 }

@@ -11,6 +11,7 @@ mod pages;
 mod signs;
 mod statement;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 pub use csv_reader::{BALANCE_COLUMNS, INFERRED_COLUMN};
@@ -48,6 +49,8 @@ pub struct BalanceFile {
     /// owes such a statement only if the network has payments on that day. The file does not state these
     /// balances, so a caller must check them against other data.
     pub idle_statements: Vec<(u64, StatementRecord)>,
+    /// The lines of a table that have [`INFERRED_COLUMN`] set.
+    pub inferred_lines: BTreeSet<u64>,
     /// The `statements` that may also cover an earlier day, each with that day: their opening balance
     /// is not later, and their entries do not rule it out. A caller must check them against other data.
     pub ambiguous_statements: Vec<((u64, StatementRecord), SettlementDate)>,
@@ -157,6 +160,7 @@ pub fn read_balances(
     let mut statements = combination::combine_rows(&stated_rows, &mut warnings)?;
     let [business_days, mut other_days] =
         idle_days::list_idle_days(&stated_rows, &statements, &inferred_rows)?;
+    let inferred_lines = inferred_rows.iter().map(|row| row.line).collect();
     other_days.retain(|row| options.days.is_none_or(|days| days.contains(row.date)));
     let ambiguous_statements = statements
         .iter()
@@ -173,6 +177,7 @@ pub fn read_balances(
         rows,
         statements,
         idle_statements,
+        inferred_lines,
         ambiguous_statements,
         ignored_columns,
         possible_signs,

@@ -65,7 +65,7 @@ use self::reads::Reader;
 pub use self::reads::certificates::{AssemblyError, CertificateAssembler};
 pub use self::reads::lookup::Attempt;
 use self::reads::lookup::FOREIGN_SHARD_REASON;
-pub use self::reads::previous_closing::matches_previous_closing;
+pub use self::reads::previous_closing::compare_with_filed_statements;
 use self::reads::sent_totals::SentTotalsFetcher;
 pub use self::reads::totals::TotalsError;
 use self::reads::totals::TotalsFetcher;

@@ -384,12 +384,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         date: SettlementDate,
     ) -> impl Future<Output = Result<MemberTotals, BackendError>> + Send;
 
-    /// Returns whether each of `statements` is known to open with the member's previous closing balance.
+    /// Compares each of `statements` with those that the member has filed.
     fn compare_opening_balances(
         &self,
         statements: Vec<BalanceStatement>,
-    ) -> impl Future<Output = Result<Vec<bool>, BackendError>> + Send {
-        std::future::ready(Ok(vec![false; statements.len()]))
+    ) -> impl Future<Output = Result<Vec<curlew_rules::FiledComparison>, BackendError>> + Send {
+        std::future::ready(Ok(vec![Default::default(); statements.len()]))
     }
 
     /// Lists the intraday verdicts of `date`, starting at the checkpoint `from`.

@@ -59,8 +59,8 @@ pub use sanctions_match::{KeyBasis, ListedKey, SanctionsMatch};
 pub use screening::{BUCKET_COUNT, KeyEncoding, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
 pub use size_class::{SizeClass, UnknownSizeClass};
 pub use statement::{
-    BALANCE_DIGIT_OFFSETS, BALANCE_DIGIT_WEIGHTS, BalanceStatement, MAX_BALANCE, StatementPart,
-    combine_balance,
+    BALANCE_DIGIT_OFFSETS, BALANCE_DIGIT_WEIGHTS, BalanceStatement, FiledComparison, MAX_BALANCE,
+    StatementPart, combine_balance,
 };
 pub use statement_record::StatementRecord;
 pub use uetr::{UNKNOWN_NUMBER_SUFFIX, format_uetr_id, is_uetr_id};

@@ -56,6 +56,15 @@ impl StatementPart {
         [Self::OpeningLow, Self::OpeningHigh, Self::ClosingLow, Self::ClosingHigh];
 }
 
+/// How a [`BalanceStatement`] relates to those that its member has filed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FiledComparison {
+    /// Whether it opens with the closing balance of the latest earlier one, if there is one.
+    pub matches_previous_closing: Option<bool>,
+    /// Whether other balances are filed for its currency and day.
+    pub replaces_statement: bool,
+}
+
 /// A member's balances in one currency on one day. Like a [`Payment`], it is neither printable nor
 /// serializable.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -82,8 +82,10 @@ pub(crate) async fn check_statements<B: GatewayBackend>(
     let checks = compare_with_totals(&gateway, &statements).await;
     let mut checks = checks.into_iter().collect::<Result<Vec<_>, _>>()?;
     let results = gateway.await_backend(gateway.backend.compare_opening_balances(statements));
-    for (check, is_equal) in checks.iter_mut().zip(results.await?) {
-        check.matches_previous_closing = is_equal;
+    for (check, filed) in checks.iter_mut().zip(results.await?) {
+        check.matches_previous_closing = filed.matches_previous_closing == Some(true);
+        check.differs_from_previous_closing = filed.matches_previous_closing == Some(false);
+        check.replaces_statement = filed.replaces_statement;
     }
     Ok(Json(if is_array {
         StatementChecks::Many(checks)

@@ -419,7 +419,7 @@ impl GatewayBackend for Backend {
     async fn compare_opening_balances(
         &self,
         statements: Vec<BalanceStatement>,
-    ) -> Result<Vec<bool>, BackendError> {
+    ) -> Result<Vec<curlew_rules::FiledComparison>, BackendError> {
         super::totals::compare_opening_balances(self, statements).await
     }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use curlew_gateway::{TotalsError, matches_previous_closing};
+use curlew_gateway::{TotalsError, compare_with_filed_statements};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::Index;
-use curlew_rules::{BalanceStatement, MemberTotals, SentTotals, SettlementDate};
+use curlew_rules::{BalanceStatement, FiledComparison, MemberTotals, SentTotals, SettlementDate};
 use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -82,10 +82,13 @@ pub(super) async fn get_sent_totals(
 pub(super) async fn compare_opening_balances(
     backend: &Backend,
     statements: Vec<BalanceStatement>,
-) -> Result<Vec<bool>, BackendError> {
+) -> Result<Vec<FiledComparison>, BackendError> {
     let (network, keys) = (backend.identity.network.clone(), backend.keys.clone());
     let compare_balances = move |index: &Index| {
-        statements.iter().map(|it| matches_previous_closing(index, &network, &keys, it)).collect()
+        statements
+            .iter()
+            .map(|it| compare_with_filed_statements(index, &network, &keys, it))
+            .collect()
     };
     backend.read_subjects(compare_balances).await
 }

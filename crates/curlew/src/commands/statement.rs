@@ -10,12 +10,16 @@ use curlew_client::api::{
     StatementResult,
 };
 use curlew_client::{Client, ClientError};
-use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, read_balances};
+use curlew_formats::{
+    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, INFERRED_COLUMN, read_balances,
+};
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
-use super::statement_periods::{check_ambiguous_statements, select_owed_statements};
+use super::statement_periods::{
+    check_ambiguous_statements, check_inferred_statements, select_owed_statements,
+};
 use super::statement_signs::{SignCheck, wait_for_totals};
 use crate::cluster::lock_file;
 use crate::gateways::Gateways;
@@ -93,7 +97,7 @@ pub async fn run_statement_command(
     }
     if dry_run {
         let sign_check = SignCheck::new(&content);
-        let groups = read_groups(&gateways, &file, content, timeout).await?;
+        let groups = read_groups(&gateways, &file, content, Mode::DryRun, timeout).await?;
         print_checks(&gateways, groups, timeout, format).await?;
         if let Err(error) = sign_check.check_signs(&gateways, &file, timeout).await {
             print_notice!("warning: a submission would fail: {error:#}");
@@ -142,9 +146,8 @@ pub async fn submit_file(
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
     let ambiguous_statements = std::mem::take(&mut content.ambiguous_statements);
     let sign_check = SignCheck::new(&content);
-    let groups = read_groups(gateways, file, content, timeout).await?;
+    let groups = read_groups(gateways, file, content, Mode::Submission, timeout).await?;
     let records = groups.values().flat_map(|(_, records)| records);
-    cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
     check_ambiguous_statements(gateways, file, ambiguous_statements, timeout).await?;
     sign_check.check_signs(gateways, file, timeout).await?;
     let bar = progress::create_bar("submitting", records.count() as u64);
@@ -234,34 +237,58 @@ fn print_discrepancies<'a>(
     gateways: &Gateways,
     checks: impl Iterator<Item = (MemberId, &'a StatementCheck)>,
 ) {
-    for (member, check) in checks.filter(|(_, check)| !check.matches_totals) {
+    for (member, check) in checks {
         let name = gateways.members().get_name(member).unwrap_or_default();
         let StatementCheck { currency, settlement_date: date, expected_closing_balance, .. } =
             check;
-        print_notice!(
-            "warning: the {currency} statement of {name} would fail daily_conservation: its totals give a \
+        if !check.matches_totals {
+            print_notice!(
+                "warning: the {currency} statement of {name} would fail daily_conservation: its totals give a \
              closing balance of {expected_closing_balance}. See `curlew day totals {date} --member {name}`."
-        );
+            );
+        }
+        if check.differs_from_previous_closing {
+            print_notice!(
+                "warning: the {currency} statement of {name} for {date} does not open with the closing balance \
+                 of its latest filed one. It fails daily_conservation, unless statements between them explain that."
+            );
+        }
     }
 }
 
+#[derive(PartialEq)]
+enum Mode {
+    DryRun,
+    Submission,
+}
+
+/// Returns the stated balances, and the inferred ones that the members owe. A submission cuts off their dates.
 async fn read_groups(
     gateways: &Gateways,
     file: &PaymentFile,
     BalanceFile { mut statements, idle_statements, is_camt053, .. }: BalanceFile,
+    mode: Mode,
     timeout: Duration,
 ) -> anyhow::Result<Groups> {
-    let select_statements = async || select_owed_statements(gateways, &idle_statements).await;
-    let owed_statements = retry_request(timeout, select_statements).await?;
-    if !owed_statements.is_empty() {
-        statements.extend(owed_statements);
-        statements.sort_by_cached_key(|(line, record)| (*line, record.settlement_date.clone()));
-    }
-    group_by_member(gateways, file, statements).inspect_err(|_| {
+    let groups = group_by_member(gateways, file, statements.clone()).inspect_err(|_| {
         if is_camt053 {
             print_notice!("--member or --member-codes gives the member of a camt.053 statement.");
         }
-    })
+    })?;
+    let select_statements = async || select_owed_statements(gateways, &idle_statements).await;
+    let owed_statements = retry_request(timeout, select_statements).await?;
+    if mode == Mode::Submission {
+        let records = statements.iter().chain(&owed_statements).map(|(_, record)| record);
+        cut_off_local_dates(gateways, list_dates(records), timeout).await?;
+    }
+    if owed_statements.is_empty() {
+        return Ok(groups);
+    }
+    let inferred =
+        check_inferred_statements(gateways, file, owed_statements, &statements, timeout).await?;
+    statements.extend(inferred);
+    statements.sort_by_cached_key(|(line, record)| (*line, record.settlement_date.clone()));
+    group_by_member(gateways, file, statements)
 }
 
 fn list_dates<'a>(
@@ -371,10 +398,22 @@ pub fn print_balances(
         }
     }
     let is_combined = content.is_camt053 && format == Format::Csv;
-    let rows = if is_combined { &content.statements } else { &content.rows };
+    let mut rows = Vec::from_iter(
+        match is_combined {
+            true => content.statements.iter(),
+            false => content.rows.iter(),
+        }
+        .map(|(line, record)| (record, content.inferred_lines.contains(line))),
+    );
+    if is_combined {
+        rows.extend(content.idle_statements.iter().map(|(_, record)| (record, true)));
+    }
+    let has_inferred_row = rows.iter().any(|&(_, is_inferred)| is_inferred);
+    columns.extend(has_inferred_row.then_some(INFERRED_COLUMN));
     let mut writer = RowWriter::open_stdout(format, &columns)?;
-    for (index, (_, record)) in rows.iter().enumerate() {
+    for (index, (record, is_inferred)) in rows.into_iter().enumerate() {
         let cells = kept_cells.iter().map(|it| it.get(index).filter(|it| !it.is_empty()).into());
+        let cells = cells.chain(has_inferred_row.then_some(is_inferred.into()));
         writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(cells)))?;
     }
     Ok(writer.finish()?)

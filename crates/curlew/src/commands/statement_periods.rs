@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::Context;
 use curlew_client::Client;
 use curlew_client::api::{DayQuery, VerdictQuery};
 use curlew_rules::{Currency, DayStatus, SettlementDate, StatementRecord};
 
+use super::statement_signs::wait_for_totals;
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
 use crate::payment_file::{PaymentFile, fail_on_errors};
@@ -43,6 +45,50 @@ pub(super) async fn select_owed_statements(
         owed_rows.extend(rows.into_iter().map(|(_, row)| row.clone()));
     }
     Ok(owed_rows)
+}
+
+/// Returns those of the `inferred` statements that replace no filed one. Fails if the member's totals show that a
+/// balance has changed on such a day, and the next of the `stated` statements does not account for that.
+pub(super) async fn check_inferred_statements(
+    gateways: &Gateways,
+    file: &PaymentFile,
+    inferred: Vec<Row>,
+    stated: &[Row],
+    timeout: Duration,
+) -> anyhow::Result<Vec<Row>> {
+    let check_record = async |record: &StatementRecord| {
+        let client = gateways.get_client(gateways.find_member(&record.member)?)?;
+        wait_for_totals(client, record.settlement_date.parse()?, timeout).await;
+        let request = async || Ok(client.check_statements(std::slice::from_ref(record)).await?);
+        retry_request(timeout, request).await?.pop().context("the gateway returned no check")
+    };
+    let (mut kept_rows, mut errors) = (Vec::new(), Vec::new());
+    for (line, record) in inferred {
+        let (check, date) = (check_record(&record).await?, &record.settlement_date);
+        let later = stated.iter().map(|(_, it)| it).filter(|it| {
+            it.member.eq_ignore_ascii_case(&record.member)
+                && it.currency == record.currency
+                && it.settlement_date > *date
+        });
+        let is_consistent = match later.min_by_key(|it| &it.settlement_date) {
+            _ if check.matches_totals || !check.replaces_statement => check.matches_totals,
+            Some(next) => !check_record(next).await?.differs_from_previous_closing,
+            None => true,
+        };
+        if !is_consistent {
+            let cause = format!(
+                "the statement implies an unchanged balance on {date}, but the member's totals of that day \
+                 change it. Submit the balances of each day as CSV"
+            );
+            errors.push(file.locate_error(line, cause));
+        } else if check.replaces_statement {
+            let (member, currency) = (&record.member, &record.currency);
+            print_notice!("The filed {currency} statement of {member} for {date} stays.");
+        } else {
+            kept_rows.push((line, record));
+        }
+    }
+    fail_on_errors(errors).map(|()| kept_rows)
 }
 
 /// Fails if one of `ambiguous_statements` disagrees with the totals of its date, and payments of its

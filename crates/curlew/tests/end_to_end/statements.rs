@@ -136,3 +136,59 @@ fn submission_outlasts_a_ledger_stall_in_each_of_its_reads() {
         wait_until("it is accepted", || read_file(&format!("{name}.out")).find("accepted"));
     }
 }
+
+#[test]
+fn inferred_weekend_replaces_no_statement_and_survives_a_conversion() {
+    let cluster = TestCluster::start(1);
+    // 2027-01-02 is a Saturday.
+    cluster.write_payments(
+        "payments.csv",
+        &["a,m01,m02,D1,C1,5,EUR,2027-01-02", "b,m01,m01,D1,C1,5,EUR,2027-01-04"],
+    );
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    let write_monday = |member: &str, balance: u8| {
+        let balances = [("PRCD", 1), ("CLBD", 4)].map(|(code, day)| {
+            format!(
+                "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{balance}</Amt>
+                <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-0{day}</Dt></Dt></Bal>"
+            )
+        });
+        let account = format!("<Acct><Id><Othr><Id>{member}</Id></Othr></Id></Acct>");
+        let text =
+            format!("<BkToCstmrStmt><Stmt>{account}{}</Stmt></BkToCstmrStmt>", balances.concat());
+        cluster.write_file("monday.xml", text);
+    };
+    let submit_file = |name: &str| cluster.run_command(&format!("statement submit {name}"));
+    let list_dates =
+        |name| select_columns(&submit_file(name).expect_rows(), &["settlement_date", "revision"]);
+
+    write_monday("m03", 100);
+    cluster.write_file(
+        "monday.csv",
+        cluster.run_offline("validate monday.xml --output csv").expect_success(),
+    );
+    for name in ["monday.csv", "monday.xml"] {
+        let mut actual = list_dates(name);
+        actual.sort_by_key(|row| row[0].to_string());
+        assert_eq!(json!(actual), json!([["2027-01-02", 0], ["2027-01-04", 0]]), "{name}");
+    }
+
+    write_monday("m02", 100);
+    submit_file("monday.xml").expect_error(&["unchanged balance on 2027-01-02"]);
+    cluster.write_balances("saturday.csv", &["m02,EUR,2027-01-02,100,105"]);
+    submit_file("saturday.csv").expect_success();
+    submit_file("monday.xml").expect_error(&["unchanged balance on 2027-01-02"]);
+    write_monday("m02", 105);
+    assert_eq!(json!(list_dates("monday.xml")), json!([["2027-01-04", 0]]));
+    assert_eq!(json!(list_dates("saturday.csv")), json!([["2027-01-02", 0]]));
+
+    for (balance, is_warned) in [(105, false), (106, true)] {
+        cluster.write_balances("next.csv", &[format!("m02,EUR,2027-01-04,{balance},{balance}")]);
+        let stderr = submit_file("next.csv --dry-run").stderr;
+        assert_eq!(
+            stderr.contains("does not open with the closing balance"),
+            is_warned,
+            "{stderr}"
+        );
+    }
+}
