@@ -11,4 +11,4 @@ A scan from the latest segment's highest floor needs no row, but one payment wit
 
 **Cost.** One small row for each block that orders a batch. In a stall, a certificate without a verdict gets 503 instead of 409.
 
-**Tests.** `gateway_that_is_killed_at_any_point_has_the_index_of_one_that_never_stopped`. `repro_restart_forgets_open_batches.py` and `repro_isolated_gateway_denies_verdict.py` exit with 0.
+**Tests.** `gateway_that_is_killed_at_any_point_has_the_index_of_one_that_never_stopped` and `isolated_gateway_denies_no_recorded_verdict`. `repro_restart_forgets_open_batches.py` and `repro_isolated_gateway_denies_verdict.py` exit with 0.

@@ -3,7 +3,7 @@
 use curlew::cluster::{Node, stop_nodes};
 use curlew_faults::disk::{clear_directory, copy_directory};
 use curlew_faults::proxy::ProxyGroup;
-use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
+use curlew_node::config::{AuditorConfig, ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
 use curlew_operator::deployment::files::{read_toml, write_json, write_toml};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -118,6 +118,27 @@ impl TestNetwork {
             cluster.run_command(arguments).expect_success();
         }
         position
+    }
+
+    /// Restarts the auditors, and returns the proxies through which they reach each other.
+    pub fn redirect_auditors(&self) -> ProxyGroup {
+        let (mut links, mut genesis) =
+            (ProxyGroup::default(), self.cluster.open_cluster().genesis().clone());
+        for auditor in &mut genesis.auditors {
+            self.runtime.block_on(links.redirect_address(&mut auditor.address)).unwrap();
+        }
+        let genesis_file = self.cluster.get_path("auditor-genesis.json");
+        write_json(&genesis_file, &genesis).unwrap();
+        let nodes = Vec::from_iter(genesis.auditors.iter().map(|it| self.get_node(&it.name)));
+        stop_nodes(&nodes).unwrap();
+        for node in &nodes {
+            let mut config: AuditorConfig = read_toml(&node.config_file()).unwrap();
+            config.node.genesis_file = genesis_file.clone();
+            write_toml(&node.config_file(), &config).unwrap();
+        }
+        let names = Vec::from_iter(nodes.iter().map(|node| &*node.name)).join(" ");
+        self.cluster.run_command(&format!("cluster start {names}")).expect_success();
+        links
     }
 
     /// Stops and returns the stale nodes.

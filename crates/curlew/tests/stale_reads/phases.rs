@@ -1,4 +1,4 @@
-//! No read calls a payment `voidable` without a mark after it has become `voided` or `final`.
+//! No read without a mark shows an earlier phase of a payment than the ledger has: pending, voidable, voided or final.
 
 use serde_json::json;
 
@@ -84,4 +84,37 @@ fn no_read_is_behind_a_void_or_the_end_of_a_window() {
             wait_for_answers(&network, "current beside stale nodes", reads);
         }
     }
+}
+
+/// Relays soon replace the auditors' links, so on a slow host the gateway can have the verdict before its isolation.
+#[test]
+fn isolated_gateway_denies_no_recorded_verdict() {
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let mut network = TestNetwork::create("");
+    network.back_up_gateway();
+    let (auditor_links, cluster) = (network.redirect_auditors(), &network.cluster);
+    cluster.write_payments("p.csv", &[format!("late,m02,m01,D,C,1,EUR,{}", network.date)]);
+    auditor_links.set_cut(true);
+    let position = cluster.run_command("submit p.csv").expect_rows()[0]["position"].take();
+    let get_height = |member| {
+        network.runtime.block_on(async {
+            cluster.create_client(member).get_status().await.unwrap().ledger_height
+        })
+    };
+    let height = get_height("m02");
+    wait_until("m01 has the acceptance", || (get_height("m01") >= height).then_some(()));
+    network.stale_links.set_cut(true);
+    network.current_links.set_cut(true);
+    auditor_links.set_cut(false);
+    let sender = "--config cluster/clients/m02.toml";
+    cluster.run_offline(&format!("submit p.csv --wait {sender}")).expect_success();
+    let advice = cluster.run_offline(&format!("advice create p.csv --compact {sender}"));
+    cluster.write_file("advice.json", advice.expect_success());
+    let requests = [
+        (format!("v1/certificates/{position}"), None),
+        (format!("v1/verdicts?from={position}"), None),
+        ("v1/advice/verify".into(), Some("advice.json")),
+    ];
+    let reads = requests.map(|(target, body_file)| (Read::Request { target, body_file }, "pass"));
+    check_concurrently(&reads, |read| _ = check_read(&network, "cut off", read));
 }

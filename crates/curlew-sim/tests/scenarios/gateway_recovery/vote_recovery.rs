@@ -159,6 +159,18 @@ fn unflushed_verdict_is_unavailable_until_the_ledger_nodes_return() {
 }
 
 #[test]
+#[should_panic(expected = "has no verdict")]
+fn known_issue_served_verdict_survives_a_power_loss_from_which_no_ledger_node_returns() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let payment = submit_payment(&mut simulation, MEMBER);
+    wait_for_state(&mut simulation, payment, Wait::Verdict);
+    simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current));
+    (0..10).for_each(|_| restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Current));
+    simulation.run_for(20_000);
+    assert_served(&mut simulation, GATEWAY, payment);
+}
+
+#[test]
 fn stalled_flush_delays_only_an_acceptance_without_a_verdict() {
     let mut simulation = start_simulation(Config::new(0, 7));
     simulation.set_flush_stall(GATEWAY, true);
