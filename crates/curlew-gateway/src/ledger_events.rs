@@ -46,6 +46,7 @@ impl Gateway {
                 }
                 Event::Ordered(batch) if batch.member == self.ledger.member => {
                     let records = fed_records.next().map(Vec::as_slice);
+                    self.replicas.record_batch(now_ms, batch.session);
                     // Another session's batch may have the sequence numbers of this one's submissions.
                     if self.ledger.session == Session::Open(batch.session) {
                         self.submissions.deal_batch(

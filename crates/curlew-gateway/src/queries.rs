@@ -101,7 +101,9 @@ impl Gateway {
     /// During an overload, returns by how much the queue's delay exceeds its target. Unless that is 0, a request
     /// with a new payment is rejected. A gateway that is not ready reports that instead.
     pub fn get_excess_delay_ms(&self, now_ms: u64) -> Option<u64> {
-        self.submissions.get_excess_delay_ms().filter(|_| self.check_readiness(now_ms).is_ok())
+        (self.submissions.get_excess_delay_ms())
+            .or_else(|| self.replicas.get_owner_excess_delay_ms(&self.ledger))
+            .filter(|_| self.check_readiness(now_ms).is_ok())
     }
 
     /// The auditors that are left out of new draws.

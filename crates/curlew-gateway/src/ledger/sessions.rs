@@ -37,9 +37,12 @@ impl ReplicaConfig {
 }
 
 /// What this process's next claim changes.
+#[derive(Default)]
 pub(crate) struct Takeover {
     pub shards: ShardSet,
     pub failed_replicas: Vec<ReplicaId>,
+    /// Whether the claim is needed even if it gains no shard.
+    pub renews_session: bool,
 }
 
 /// What a claim has changed for a process with a session.
@@ -55,6 +58,16 @@ pub(crate) enum Session {
     Opening,
     /// The number of its latest session.
     Open(u64),
+}
+
+impl Session {
+    /// Returns 0 while it is opening.
+    pub(crate) fn get_number(self) -> u64 {
+        match self {
+            Self::Open(number) => number,
+            Self::Opening => 0,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -118,17 +131,16 @@ impl LedgerView {
             return;
         }
         let own = self.replica_config.own;
-        let Takeover { shards, failed_replicas } = match self.session {
+        let opening = Takeover { failed_replicas: vec![own], ..Takeover::default() };
+        let Takeover { shards, failed_replicas, renews_session } = match self.session {
             Session::Open(_) if !self.is_replicated() => return,
             Session::Open(_) => plan_takeover(self),
             // The others keep serving the shards until this process has caught up.
-            Session::Opening if self.is_replicated() => {
-                Takeover { shards: ShardSet::default(), failed_replicas: vec![own] }
-            }
+            Session::Opening if self.is_replicated() => opening,
             // Nobody can deal the earlier process's batches, so they need not wait for their deadline.
-            Session::Opening => Takeover { shards: ShardSet::ALL, failed_replicas: vec![own] },
+            Session::Opening => Takeover { shards: ShardSet::ALL, ..opening },
         };
-        if shards.is_empty() && self.session != Session::Opening {
+        if shards.is_empty() && !renews_session && self.session != Session::Opening {
             return self.ownership.claim_start_ms = None;
         }
         let (sessions, shards) =

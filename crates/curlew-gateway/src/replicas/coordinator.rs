@@ -12,15 +12,20 @@ use curlew_messages::evidence::Evidence;
 use curlew_messages::shards::{ReplicaId, Shard};
 
 use super::advices::{count_grants, select_transaction};
-use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireStatement};
-use super::{GROUP_ISOLATION_REASON, ReplicaContext};
+use super::message::{
+    Call, Denial, MAX_PAYMENT_BYTES, Progress, ReplicaMessage, Reply, WirePayment, WireStatement,
+};
+use super::{GROUP_ISOLATION_REASON, ReplicaContext, UNREACHABLE_OWNER_REASON};
 use crate::admission::{Admission, Rejection};
 use crate::advice_log::Presentation;
 use crate::requests::{ClientOutput, Request, RequestId, Response};
 use crate::submission::pipeline::MAX_PENDING_COUNT;
+use crate::tags::TaggedPayment;
 
 /// A request that no round has executed after this long fails.
 const REQUEST_TIMEOUT_MS: u64 = 10_000;
+/// A submission waits while the rounds in progress have sent this many bytes. It is half of a link's send queue.
+const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 const TIMEOUT_REASON: &str = "the responsible gateway process gave no result in 10 s";
 const PARTLY_QUEUED_REASON: &str = "a takeover interrupted the request, which is now rejected although a part of it may be queued; look up its items";
 const OVERLOADED_OWNER_REASON: &str = "one of the member's gateway processes is overloaded, and a part of the request may be queued; send it again";
@@ -33,6 +38,9 @@ pub(super) struct OpenRequest {
     deadline_ms: u64,
     /// The query of the read barrier that precedes the next round; 0 for none.
     barrier_id: u64,
+    /// The height of the first proof of recency that the request has had since its barrier. A later one would
+    /// always exceed the height of an owner that lags.
+    min_height: Option<u64>,
     /// Whether an aborted round may have queued some of the payments.
     is_partly_queued: bool,
 }
@@ -42,7 +50,35 @@ pub(super) struct OpenRequest {
 struct Participant {
     /// The indices in the request of the payments that it owns.
     indices: Vec<usize>,
+    /// How many of those payments it has been sent. It gets the next call after its reply to the last.
+    sent_count: usize,
+    /// Its replies so far, combined.
     reply: Option<Reply>,
+}
+
+impl Participant {
+    fn has_finished(&self, request: &Request) -> bool {
+        match (&self.reply, request) {
+            (Some(Reply::Admitted { states, .. }), Request::SubmitPayments(_)) => {
+                states.len() >= self.indices.len()
+            }
+            (reply, _) => reply.is_some(),
+        }
+    }
+
+    /// Returns the call with its next `payments`, and their length.
+    fn create_submission(&mut self, payments: &[TaggedPayment]) -> (Call, usize) {
+        let (mut owned, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_PAYMENT_BYTES
+            && let Some(&index) = self.indices.get(self.sent_count)
+        {
+            let (copy, length) = WirePayment::copy_and_measure(&payments[index]);
+            owned.push(copy);
+            byte_count += length;
+            self.sent_count += 1;
+        }
+        (Call::Submit(owned), byte_count)
+    }
 }
 
 struct Round {
@@ -52,6 +88,29 @@ struct Round {
     early_updates: Vec<(Tag, Progress)>,
     /// The result of an accepted advice, while the participants confirm their marks.
     acceptance: Option<Presentation>,
+    /// The length of the payments in its first calls. No later call is much longer.
+    byte_count: usize,
+}
+
+impl Round {
+    fn add_reply(&mut self, sender: ReplicaId, reply: Reply) {
+        let participant = self.participants.entry(sender).or_default();
+        match (&mut participant.reply, reply, &self.open.request) {
+            (
+                Some(Reply::Admitted { states, .. }),
+                Reply::Admitted { states: later, .. },
+                Request::SubmitPayments(payments),
+            ) => {
+                // The updates that have preceded these states may be for an earlier submission.
+                let id_tags =
+                    participant.indices[states.len()..].iter().map(|&it| payments[it].id_tag);
+                let admitted = id_tags.zip(&later).filter(|(_, state)| !state.0.is_rejection());
+                self.early_updates.extend(admitted.map(|(tag, it)| (tag, Progress::State(it.0))));
+                states.extend(later);
+            }
+            (earlier, reply, _) => *earlier = Some(reply),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -60,11 +119,17 @@ pub(super) struct Coordinator {
     waiting: BTreeMap<RequestId, OpenRequest>,
     rounds: BTreeMap<u64, Round>,
     next_round: u64,
+    /// The sum of [`Round::byte_count`] over `rounds`.
+    byte_count: usize,
     /// The sum of [`Request::count_items`] over `waiting` and `rounds`.
     pub item_count: usize,
 }
 
 impl Coordinator {
+    fn remove_round(&mut self, round_id: u64) -> Option<Round> {
+        self.rounds.remove(&round_id).inspect(|round| self.byte_count -= round.byte_count)
+    }
+
     pub(super) fn record_early_updates(&mut self, sender: ReplicaId, updates: &[(Tag, Progress)]) {
         for round in self.rounds.values_mut() {
             let reply = round.participants.get(&sender).and_then(|it| it.reply.as_ref());
@@ -87,7 +152,14 @@ impl ReplicaContext<'_> {
             Request::SubmitPayments(_) | Request::SubmitStatements(..) => MAX_PENDING_COUNT,
             _ => 2 * MAX_PENDING_COUNT,
         };
-        let open = OpenRequest { id, request, deadline_ms, barrier_id, is_partly_queued: false };
+        let open = OpenRequest {
+            id,
+            request,
+            deadline_ms,
+            barrier_id,
+            min_height: None,
+            is_partly_queued: false,
+        };
         if replicas.coordinator.item_count + replicas.forwarded.count_pending() > max_count {
             return self.finish_request(open, Err(Rejection::Overloaded));
         }
@@ -110,6 +182,7 @@ impl ReplicaContext<'_> {
     fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
         let rounds = self.replicas.coordinator.rounds.extract_if(.., |_, round| is_selected(round));
         for (round_id, mut round) in Vec::from_iter(rounds) {
+            self.replicas.coordinator.byte_count -= round.byte_count;
             round.open.is_partly_queued = true;
             self.deny_round(round_id, round, Denial::Deferred);
         }
@@ -124,19 +197,24 @@ impl ReplicaContext<'_> {
                 payment.size_class = payment.size_class.max(size_class);
             }
         }
-        let participants = match self.select_participants(now_ms, &open) {
+        if self.replicas.barrier.is_completed(open.barrier_id) {
+            let recency = self.replicas.barrier.recency();
+            open.min_height.get_or_insert(recency.map_or(0, |it| it.height()));
+        }
+        let mut participants = match self.select_participants(now_ms, &open) {
             Ok(Some(participants)) => participants,
             Ok(None) => return drop(self.replicas.coordinator.waiting.insert(open.id, open)),
             Err(reason) => return self.finish_request(open, Err(Rejection::NotReady(reason))),
         };
         let round_id = self.replicas.coordinator.next_round;
         self.replicas.coordinator.next_round += 1;
-        for (&replica, Participant { indices, .. }) in &participants {
+        let mut byte_count = 0;
+        for (&replica, participant) in &mut participants {
             let call = match &open.request {
                 Request::SubmitPayments(payments) => {
-                    let owned =
-                        indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
-                    Call::Submit(owned)
+                    let (call, length) = participant.create_submission(payments);
+                    byte_count += length;
+                    call
                 }
                 Request::SubmitStatements(statements, as_of) => {
                     let statements = statements.iter().copied().map(WireStatement).collect();
@@ -144,7 +222,7 @@ impl ReplicaContext<'_> {
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
                 Request::VoidPayments(id_tags) => {
-                    Call::Void(indices.iter().map(|&it| id_tags[it]).collect())
+                    Call::Void(participant.indices.iter().map(|&it| id_tags[it]).collect())
                 }
                 &Request::AcceptAdvice { position, key_tag, transaction } => {
                     let key_tag = key_tag.or_else(|| Some(self.derive_request_tag(open.id)));
@@ -156,7 +234,8 @@ impl ReplicaContext<'_> {
             };
             self.send_call(replica, round_id, &open, call);
         }
-        let round = Round { open, participants, early_updates: Vec::new(), acceptance: None };
+        let round =
+            Round { open, participants, early_updates: Vec::new(), acceptance: None, byte_count };
         self.advance_round(round_id, round);
     }
 
@@ -176,7 +255,7 @@ impl ReplicaContext<'_> {
         match (self.replicas.connectivity, &open.request) {
             // These need no ledger, which may be down as a whole.
             (
-                Err(GROUP_ISOLATION_REASON),
+                Err(GROUP_ISOLATION_REASON | UNREACHABLE_OWNER_REASON),
                 Request::AcceptAdvice { .. } | Request::FindAdvice(_) | Request::FindCertificate(_),
             ) => {}
             (connectivity, _) => connectivity?,
@@ -189,6 +268,11 @@ impl ReplicaContext<'_> {
         let select_owner =
             |shard| Some([(self.find_reachable_owner(shard)?, Participant::default())].into());
         Ok(match &open.request {
+            Request::SubmitPayments(_)
+                if self.replicas.coordinator.byte_count >= MAX_IN_FLIGHT_BYTES =>
+            {
+                None
+            }
             Request::SubmitPayments(payments) => {
                 self.group_by_owner(payments.iter().map(|it| it.get_shard()))
             }
@@ -211,6 +295,18 @@ impl ReplicaContext<'_> {
                     let heartbeat = self.replicas.failover.get_heartbeat(replica);
                     heartbeat.is_none_or(|it| it.replica_count <= self.replicas.config.count)
                 });
+                // A process that lags defers the call, so it takes part only if the majority needs it.
+                let failover = &self.replicas.failover;
+                let is_timely = |&replica: &ReplicaId| {
+                    failover
+                        .get_heartbeat(replica)
+                        .is_none_or(|it| !failover.is_lagging_height(it.height))
+                };
+                if grantors.iter().copied().filter(is_timely).count()
+                    > self.replicas.config.count / 2
+                {
+                    grantors.retain(is_timely);
+                }
                 if grantors.len() <= self.replicas.config.count / 2 {
                     return if self.replicas.is_starting(self.ledger) {
                         Ok(None)
@@ -236,11 +332,9 @@ impl ReplicaContext<'_> {
     }
 
     fn send_call(&mut self, replica: ReplicaId, round: u64, open: &OpenRequest, call: Call) {
-        let min_height = match (&call, self.replicas.barrier.recency()) {
-            // A certificate is valid at any height.
-            (Call::FindEvidence(_), _) | (_, None) => 0,
-            (_, Some(recency)) => recency.height(),
-        };
+        // A certificate is valid at any height.
+        let min_height =
+            open.min_height.filter(|_| !matches!(call, Call::FindEvidence(_))).unwrap_or(0);
         let is_synchronized = open.barrier_id > 0;
         self.send_to_replica(
             replica,
@@ -254,10 +348,18 @@ impl ReplicaContext<'_> {
         round_id: u64,
         result: Result<Reply, Denial>,
     ) {
-        let Some(mut round) = self.replicas.coordinator.rounds.remove(&round_id) else { return };
+        let Some(mut round) = self.replicas.coordinator.remove_round(round_id) else { return };
         match result {
             Ok(reply) => {
-                round.participants.entry(sender).or_default().reply = Some(reply);
+                round.add_reply(sender, reply);
+                if let Request::SubmitPayments(payments) = &round.open.request
+                    && let Some(participant) = round.participants.get_mut(&sender)
+                    && participant.sent_count < participant.indices.len()
+                {
+                    let (call, _) = participant.create_submission(payments);
+                    round.open.is_partly_queued = true;
+                    self.send_call(sender, round_id, &round.open, call);
+                }
                 self.advance_round(round_id, round);
             }
             Err(denial) => self.deny_round(round_id, round, denial),
@@ -282,6 +384,7 @@ impl ReplicaContext<'_> {
             Denial::Deferred | Denial::Unsynchronized => {
                 if matches!(denial, Denial::Unsynchronized) {
                     open.barrier_id = self.replicas.barrier.join_periodic_query();
+                    open.min_height = None;
                 }
                 return drop(self.replicas.coordinator.waiting.insert(open.id, open));
             }
@@ -296,9 +399,10 @@ impl ReplicaContext<'_> {
     }
 
     fn advance_round(&mut self, round_id: u64, round: Round) {
-        if round.participants.values().all(|it| it.reply.is_some()) {
+        if round.participants.values().all(|it| it.has_finished(&round.open.request)) {
             return self.finish_round(round_id, round);
         }
+        self.replicas.coordinator.byte_count += round.byte_count;
         self.replicas.coordinator.rounds.insert(round_id, round);
     }
 
@@ -318,7 +422,7 @@ impl ReplicaContext<'_> {
             Request::Synchronize => Ok(Response::Synchronized),
             Request::VoidPayments(ref id_tags) => {
                 let mut states = vec![PaymentState::Pending; id_tags.len()];
-                for Participant { indices, reply } in round.participants.values() {
+                for Participant { indices, reply, .. } in round.participants.values() {
                     let Some(Reply::Voided(owned)) = reply else { continue };
                     indices.iter().zip(owned).for_each(|(&index, state)| states[index] = state.0);
                 }
@@ -333,6 +437,7 @@ impl ReplicaContext<'_> {
                 if state.and_then(PaymentState::get_outcome).is_none() && round.open.barrier_id == 0
                 {
                     round.open.barrier_id = self.replicas.barrier.join_periodic_query();
+                    round.open.min_height = None;
                     return drop(
                         self.replicas.coordinator.waiting.insert(round.open.id, round.open),
                     );
@@ -393,7 +498,7 @@ impl ReplicaContext<'_> {
     fn finish_admission(&mut self, Round { open, participants, early_updates, .. }: Round) {
         self.replicas.coordinator.item_count -= open.request.count_items();
         let (mut revisions, mut results) = (Vec::new(), Vec::new());
-        for (owner, Participant { indices, reply }) in participants {
+        for (owner, Participant { indices, reply, .. }) in participants {
             let Some(Reply::Admitted { revisions: selected, states, session }) = reply else {
                 continue;
             };
@@ -420,7 +525,7 @@ impl ReplicaContext<'_> {
                 match early_updates.get(&id_tag).filter(|_| !state.satisfies(Wait::Verdict)) {
                     Some(&Progress::State(later)) => state = later,
                     Some(Progress::Returned | Progress::Conflict) => owner = None,
-                    None => {}
+                    Some(Progress::Resumed(_)) | None => {}
                 }
                 // The id of a rejected item can belong to other content, whose clients keep waiting.
                 if !state.is_rejection() {

@@ -10,10 +10,11 @@ use curlew_api::{PaymentState, Wait};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard};
+use curlew_rules::TransactionKind;
 use foldhash::HashMap;
 
 use super::ReplicaContext;
-use super::message::{Progress, ReplicaMessage, WirePayment};
+use super::message::{MAX_PAYMENT_BYTES, Progress, ReplicaMessage, WirePayment};
 use crate::error::GatewayError;
 use crate::requests::ClientOutput;
 use crate::tags::TaggedPayment;
@@ -22,8 +23,10 @@ struct PendingPayment {
     payment: Box<TaggedPayment>,
     /// The replica that pursues it.
     owner: Option<ReplicaId>,
-    /// The session that has admitted it.
+    /// The latest session that has admitted or resumed it.
     session: u64,
+    /// The length of its encoding while `owner` has yet to answer its resumption, and otherwise 0.
+    unanswered_bytes: usize,
 }
 
 #[derive(Default)]
@@ -74,8 +77,11 @@ impl ForwardedPayments {
                     }
                     payment.as_of = as_of;
                 }
-                self.pending
-                    .insert(id_tag, PendingPayment { payment: Box::new(payment), owner, session });
+                let payment = Box::new(payment);
+                self.pending.insert(
+                    id_tag,
+                    PendingPayment { payment, owner, session, unanswered_bytes: 0 },
+                );
             }
         }
     }
@@ -99,7 +105,10 @@ impl ForwardedPayments {
         let (mut states, mut conflicts) = (Vec::with_capacity(updates.len()), Vec::new());
         for (id_tag, progress) in updates {
             let pending = match self.pending.entry(id_tag) {
-                Entry::Occupied(entry) if entry.get().owner == Some(sender) => Some(entry),
+                Entry::Occupied(mut entry) if entry.get().owner == Some(sender) => {
+                    entry.get_mut().unanswered_bytes = 0;
+                    Some(entry)
+                }
                 _ => None,
             };
             match (progress, pending) {
@@ -120,6 +129,7 @@ impl ForwardedPayments {
                 (Progress::Returned, Some(entry)) => {
                     (entry.into_mut().owner, self.has_unassigned_payment) = (None, true);
                 }
+                (Progress::Resumed(session), Some(entry)) => entry.into_mut().session = session,
                 (Progress::Conflict, Some(entry)) => conflicts.push(entry.remove_entry().0),
                 (_, None) => {}
             }
@@ -130,28 +140,41 @@ impl ForwardedPayments {
 }
 
 impl ReplicaContext<'_> {
-    /// Sends the payments that no replica pursues to the owners of their shards.
+    /// Sends the payments that no replica pursues to the owners of their shards. An owner has about
+    /// [`MAX_PAYMENT_BYTES`] of them unanswered, and gets the others at later ticks.
     pub(super) fn resume_unassigned_payments(&mut self) {
         if !self.replicas.forwarded.has_unassigned_payment {
             return;
         }
         let mut forwarded = std::mem::take(&mut self.replicas.forwarded);
         forwarded.has_unassigned_payment = false;
-        let mut lists = BTreeMap::<_, Vec<_>>::new();
-        let unassigned = forwarded.pending.values_mut().filter(|it| it.owner.is_none());
-        for PendingPayment { payment, owner, session } in unassigned {
-            *owner = self.find_reachable_owner(payment.get_shard());
-            match *owner {
-                Some(owner) => {
-                    lists.entry(owner).or_default().push((WirePayment(*payment.clone()), *session))
-                }
-                None => forwarded.has_unassigned_payment = true,
+        let (mut byte_counts, mut unassigned) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for pending in forwarded.pending.values_mut() {
+            match pending.owner {
+                Some(owner) => *byte_counts.entry(owner).or_default() += pending.unanswered_bytes,
+                None => unassigned.push(pending),
             }
         }
+        // The order of a hash map would make a simulation irreproducible.
+        unassigned.sort_by_cached_key(|it| it.payment.id_tag);
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for PendingPayment { payment, owner, session, unanswered_bytes } in unassigned {
+            // The parts of statements continue all together, and have no screening keys.
+            let is_part = payment.payment.kind != TransactionKind::Payment;
+            *owner = self
+                .find_reachable_owner(payment.get_shard())
+                .filter(|&it| is_part || *byte_counts.entry(it).or_default() < MAX_PAYMENT_BYTES);
+            let Some(owner) = *owner else {
+                forwarded.has_unassigned_payment = true;
+                continue;
+            };
+            let (copy, byte_count) = WirePayment::copy_and_measure(payment);
+            *unanswered_bytes = byte_count;
+            *byte_counts.entry(owner).or_default() += byte_count;
+            lists.entry(owner).or_default().push((copy, *session));
+        }
         self.replicas.forwarded = forwarded;
-        for (owner, mut payments) in lists {
-            // The order of a hash map would make a simulation irreproducible.
-            payments.sort_by_cached_key(|(payment, _)| payment.0.id_tag);
+        for (owner, payments) in lists {
             self.send_to_replica(owner, ReplicaMessage::Resume(payments));
         }
     }

@@ -3,10 +3,13 @@
 //! They carry payments in plaintext, so they travel only on links that both ends authenticate with
 //! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
 
+use std::ops::Range;
+
 use curlew_api::{PaymentState, RefusalReason, Revision};
 use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
+use curlew_messages::shards::ShardSet;
 use curlew_rules::{
     BalanceStatement, Currency, Finality, KeyEncoding, MemberId, Outcome, Payment, PaymentKeys,
     SettlementDate, SizeClass, TransactionKind,
@@ -17,6 +20,10 @@ use super::failover::Heartbeat;
 use crate::admission::Rejection;
 use crate::advice_log::{AdviceResult, FinalAdvice};
 use crate::tags::TaggedPayment;
+
+/// The most bytes of payments in one message, apart from its last payment. The transport takes 32 MiB, but
+/// heartbeats wait behind a frame.
+pub(super) const MAX_PAYMENT_BYTES: usize = 4 << 20;
 
 /// A decoded frame from another of the member's gateway processes.
 pub struct ReplicaFrame(pub(super) ReplicaMessage);
@@ -78,6 +85,19 @@ pub(super) enum ReplicaMessage {
     Resume(Vec<(WirePayment, u64)>),
     /// From an owner to a coordinator.
     Updates(Vec<(Tag, Progress)>),
+    /// Release 0.4.0 does not decode it.
+    Notice(Notice),
+}
+
+/// What a process tells all others.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// The positions of [retriable](super::reported_refusals) attempts.
+    RetriablePositions(Vec<Range<u64>>),
+    /// The sender's `session` has lost `shards`, in which the process has reported no refusal since it gained them.
+    SilentTenure { session: u64, shards: ShardSet },
+    /// By how many milliseconds the delay of the sender's queue exceeds its target; sent at each tick of an overload.
+    Overload(u64),
 }
 
 impl ReplicaMessage {
@@ -156,10 +176,21 @@ pub(super) enum Progress {
     /// The payment cannot be resumed, for example because other content has taken its id since a
     /// takeover. Its client must submit it again.
     Conflict,
+    /// This session has resumed the payment, which is pending. Release 0.4.0 does not decode it.
+    Resumed(u64),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct WirePayment(#[serde(with = "TaggedPaymentLayout")] pub TaggedPayment);
+
+impl WirePayment {
+    /// Returns a copy of `payment`, and the length of its encoding.
+    pub(super) fn copy_and_measure(payment: &TaggedPayment) -> (Self, usize) {
+        let copy = Self(payment.clone());
+        let byte_count = curlew_messages::codec::compute_length(&copy);
+        (copy, byte_count)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct WireStatement(#[serde(with = "StatementLayout")] pub BalanceStatement);

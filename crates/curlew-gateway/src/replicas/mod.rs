@@ -8,17 +8,19 @@ mod coordinator;
 mod failover;
 mod forwarded;
 mod message;
+mod notices;
 mod owner;
 mod records;
 mod reported_refusals;
 mod stall_probe;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_follower::recency::{ReadBarrier, Recency};
+use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
-use curlew_messages::{FirmId, NodeId, ProtocolVersion, codec};
+use curlew_messages::{FirmId, NodeId, codec};
 use curlew_rules::SizeClass;
 
 use self::advices::{Grants, RoundOutcome};
@@ -26,7 +28,8 @@ use self::coordinator::Coordinator;
 use self::failover::{Availability, Failover, Heartbeat};
 use self::forwarded::ForwardedPayments;
 pub use self::message::ReplicaFrame;
-use self::message::{Denial, Progress, ReplicaMessage};
+use self::message::{Denial, Notice, Progress, ReplicaMessage};
+use self::notices::Overload;
 use self::owner::Subscriptions;
 use self::records::RecordFetcher;
 use self::reported_refusals::ReportedRefusals;
@@ -48,6 +51,10 @@ const ISOLATION_TIMEOUT_MS: u64 = 600;
 const GROUP_ISOLATION_TIMEOUT_MS: u64 = 1400;
 const GROUP_ISOLATION_REASON: &str =
     "the gateway reaches neither the ledger nor all of the member's other gateway processes";
+const UNREACHABLE_OWNER_REASON: &str =
+    "the gateway process cannot reach another that owns shards, and cannot take them over";
+/// An auditor whose connection this process has aborted counts as reachable for this many ticks.
+const RECONNECTION_TICK_COUNT: u32 = 20;
 
 pub(crate) struct Replicas {
     config: ReplicaConfig,
@@ -69,6 +76,9 @@ pub(crate) struct Replicas {
     subscriptions: Subscriptions,
     reported_refusals: ReportedRefusals,
     grants: Grants,
+    overloads: BTreeMap<ReplicaId, Overload>,
+    /// By auditor, what remains of [`RECONNECTION_TICK_COUNT`].
+    reconnecting_auditors: BTreeMap<AuditorId, u32>,
     /// The messages that this process has sent to itself.
     loopback: VecDeque<ReplicaMessage>,
 }
@@ -94,6 +104,8 @@ impl Replicas {
             subscriptions: Subscriptions::default(),
             reported_refusals: ReportedRefusals::default(),
             grants: Grants::default(),
+            overloads: BTreeMap::new(),
+            reconnecting_auditors: BTreeMap::new(),
             loopback: VecDeque::new(),
         }
     }
@@ -101,6 +113,11 @@ impl Replicas {
     pub(crate) fn handle_ledger_connection(&mut self, firm: FirmId, is_connected: bool) {
         let firms = &mut self.record_fetcher.connected_firms;
         let _ = if is_connected { firms.insert(firm) } else { firms.remove(&firm) };
+    }
+
+    /// Records that the ledger has ordered a batch of the member's `session`.
+    pub(crate) fn record_batch(&mut self, now_ms: u64, session: u64) {
+        self.failover.record_entry(now_ms, ReplicaId::from_session(session));
     }
 
     pub(crate) fn get_recency(&self) -> Option<Recency> {
@@ -167,10 +184,13 @@ impl Replicas {
     }
 
     fn get_availability(&self, now_ms: u64, ledger: &LedgerView) -> Availability {
+        let connected = &ledger.connected_auditors;
+        let reconnecting = self.reconnecting_auditors.keys().filter(|it| !connected.contains(it));
         if self.is_draining || self.is_starting(ledger) {
             Availability::Unavailable
         } else if self.failover.is_backing_off(now_ms)
-            || 2 * ledger.connected_auditors.len() <= ledger.network.auditors().count()
+            || self.failover.is_lagging()
+            || 2 * (connected.len() + reconnecting.count()) <= ledger.network.auditors().count()
         {
             Availability::Degraded
         } else {
@@ -239,6 +259,7 @@ impl ReplicaContext<'_> {
                     .end_grants((sender, round)..=(sender, round), RoundOutcome::Accepted);
             }
             ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
+            ReplicaMessage::Notice(notice) => replicas.handle_notice(sender, notice),
             ReplicaMessage::Updates(updates) => {
                 replicas.coordinator.record_early_updates(sender, &updates);
                 replicas.forwarded.apply_updates(sender, updates, self.client_outputs);
@@ -262,19 +283,21 @@ impl ReplicaContext<'_> {
 
     /// Frames may have been lost in either case, so the work with `replica` starts again.
     pub(crate) fn handle_replica_connection(&mut self, replica: ReplicaId, is_connected: bool) {
-        if !is_connected {
-            self.replicas.failover.handle_disconnection(replica);
+        match is_connected {
+            true => self.repeat_retriable_positions(replica),
+            false => self.replicas.failover.handle_disconnection(replica),
         }
         self.reset_replica(replica);
     }
 
     /// Handles a `claim` of the member, after the session table and the pipeline have.
     pub(crate) fn handle_ownership_change(&mut self, now_ms: u64, claim: &ShardClaim) {
-        let own = self.replicas.config.own;
-        if claim.get_replica() != own && claim.failed_replicas.contains(&own) {
-            self.replicas.failover.handle_fencing(now_ms);
+        self.replicas.failover.handle_claim(now_ms, claim);
+        let shards = self.replicas.reported_refusals.update_sessions(now_ms, self.ledger);
+        if !shards.is_empty() {
+            let session = self.ledger.session.get_number();
+            self.broadcast_notice(Notice::SilentTenure { session, shards });
         }
-        self.replicas.reported_refusals.update_sessions(now_ms, self.ledger);
         self.abort_rounds_with(None);
         let has_moved = |shard, owner| claim.shards.contains(shard) && owner != claim.get_replica();
         self.replicas.forwarded.unassign_payments(has_moved);
@@ -290,9 +313,18 @@ impl ReplicaContext<'_> {
     pub(crate) fn handle_replica_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         let (config, height) = (self.replicas.config, self.ledger.height());
         self.replicas.reported_refusals.handle_tick(now_ms, self.ledger);
-        for replica in self.replicas.failover.handle_tick(height) {
+        self.replicas.reconnecting_auditors.retain(|_, tick_count| {
+            *tick_count -= 1;
+            *tick_count > 0
+        });
+        for auditor in std::mem::take(&mut self.submissions.aborted_auditors) {
+            self.replicas.reconnecting_auditors.insert(auditor, RECONNECTION_TICK_COUNT);
+        }
+        let sessions = &self.ledger.index_writer.cursor.sessions;
+        for replica in self.replicas.failover.handle_tick(height, sessions) {
             self.reset_replica(replica);
         }
+        self.send_periodic_notices();
         for peer in config.list_peers() {
             let availability = self.replicas.get_availability(now_ms, self.ledger);
             let is_recipient_failed = !self.replicas.failover.is_reachable(peer);
@@ -368,9 +400,7 @@ impl ReplicaContext<'_> {
         let recipient = NodeId::from_replica(self.ledger.member, replica);
         // A payment that is still pending when member version 5 starts needs the keys of that version, so a
         // process that can decode them gets them earlier.
-        if self.ledger.network.member_version() < ProtocolVersion::V5
-            && !self.replicas.upgraded_peers.contains(&replica)
-        {
+        if !self.has_version_5(replica) {
             message.remove_latest_keys();
         }
         self.outbox.send_frame(recipient, codec::encode(&message).into());
@@ -402,22 +432,32 @@ impl ReplicaContext<'_> {
         let unanswered_ms = (self.ledger.ownership.claim_start_ms)
             .map_or(0, |start_ms| now_ms.saturating_sub(start_ms.max(contact_ms)));
         let sessions = self.ledger.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
-        let mut owners = sessions.map(ReplicaId::from_session);
+        let owners = Vec::from_iter(sessions.map(ReplicaId::from_session));
+        let stays_unreachable = |owner: &ReplicaId| {
+            failover.is_takeover_overdue(*owner)
+                && !self.replicas.is_starting(self.ledger)
+                && !self.replicas.plan_takeover(now_ms, self.ledger).failed_replicas.contains(owner)
+        };
+        let is_available = |it: Heartbeat| it.availability == Availability::Available;
         let is_cut_off = |owner| {
             failover.is_takeover_deferred(now_ms, owner) || failover.has_one_way_partition(owner)
         };
         if !self.ledger.is_replicated() {
             Ok(())
-        } else if failover.is_stalled() {
+        } else if failover.is_stalled()
+            || failover.is_lagging() && failover.list_heartbeats().any(is_available)
+        {
             Err("the member's other gateway processes receive blocks that this one does not")
         } else if unanswered_ms >= ISOLATION_TIMEOUT_MS
             && failover.list_heartbeats().next().is_none()
         {
             Err("the gateway reaches neither the ledger nor the member's other gateway processes")
-        } else if owners.any(is_cut_off) {
+        } else if owners.iter().copied().any(is_cut_off) {
             Err("a gateway process that this one cannot reach has taken over its shards")
         } else if unanswered_ms >= GROUP_ISOLATION_TIMEOUT_MS && self.is_claiming_without_peer() {
             Err(GROUP_ISOLATION_REASON)
+        } else if owners.iter().any(stays_unreachable) {
+            Err(UNREACHABLE_OWNER_REASON)
         } else {
             Ok(())
         }

@@ -2,9 +2,9 @@
 
 use std::collections::hash_map::Entry;
 
-use curlew_api::{PaymentState, RefusalReason, Wait};
+use curlew_api::{PaymentState, Wait};
 use curlew_messages::entry::Tag;
-use curlew_messages::shards::ReplicaId;
+use curlew_messages::shards::{ReplicaId, Shard};
 use curlew_rules::TransactionKind;
 use foldhash::HashMap;
 
@@ -14,15 +14,29 @@ use crate::admission::Admission;
 use crate::admission::payments::CheckedPayment;
 use crate::advice_log::AdviceCommand;
 use crate::error::GatewayError;
-use crate::ledger::sessions::Session;
 use crate::reads::lookup::Attempt;
 use crate::tags::TaggedPayment;
 
 /// By id tag, one bit for each coordinator that awaits the payment's final state.
 pub(super) type Subscriptions = HashMap<Tag, u16>;
 
+/// What the refusal of a payment's latest attempt means for its resumption.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Refusal {
+    /// No client has seen it.
+    Unreported,
+    /// An earlier owner's notice that it is unreported may be in transit.
+    Unknown,
+    /// A client may have seen it, if there is one. No attempt may follow it.
+    Reported,
+}
+
 fn unwrap_payments(payments: Vec<WirePayment>) -> Vec<TaggedPayment> {
     payments.into_iter().map(|payment| payment.0).collect()
+}
+
+fn is_correction(payment: &TaggedPayment) -> bool {
+    matches!(payment.payment.kind, TransactionKind::Statement { revision: 1.., .. })
 }
 
 impl ReplicaContext<'_> {
@@ -38,7 +52,9 @@ impl ReplicaContext<'_> {
             Call::Submit(payments) => {
                 let admission =
                     self.admitter().submit_payments(now_ms, unwrap_payments(payments))?;
-                admission.map(|it| self.create_reply(coordinator, it)).map_err(Denial::from)
+                admission
+                    .map(|it| self.create_reply(coordinator, it, Shard::from_id_tag))
+                    .map_err(Denial::from)
             }
             Call::SubmitStatements(statements, as_of) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
@@ -46,12 +62,16 @@ impl ReplicaContext<'_> {
                     .admitter()
                     .submit_statements(now_ms, &statements, as_of)?
                     .map_err(Denial::from);
-                admission.map(|admission| self.create_reply(coordinator, admission))
+                admission.map(|it| self.create_reply(coordinator, it, |_| Shard::STATEMENTS))
             }
             Call::FindPayment(id_tag) => {
                 let result = self.reader().look_up_payment(id_tag)?;
                 if let Ok(Some(state)) = result {
-                    self.replicas.reported_refusals.record_state(id_tag, state);
+                    self.replicas.reported_refusals.record_state(
+                        id_tag,
+                        Shard::from_id_tag(id_tag),
+                        state,
+                    );
                 }
                 result.map(|state| Reply::Found(state.map(WireState))).map_err(|_| Denial::Deferred)
             }
@@ -78,8 +98,9 @@ impl ReplicaContext<'_> {
 
     /// Whether the answer to `call` would make a refusal final, although its coordinator may be about to resume it.
     fn may_preempt_resumption(&self, now_ms: u64, call: &Call) -> Result<bool, GatewayError> {
+        let refusals = &self.replicas.reported_refusals;
         let requests = match call {
-            _ if !self.replicas.reported_refusals.awaits_resumptions(now_ms) => return Ok(false),
+            _ if !refusals.awaits_resumptions(now_ms) => return Ok(false),
             Call::Submit(payments) => payments.iter().map(|it| (it.0.id_tag, it.0.as_of)).collect(),
             &Call::FindPayment(id_tag) => vec![(id_tag, 0)],
             _ => Vec::new(),
@@ -87,7 +108,9 @@ impl ReplicaContext<'_> {
         for (id_tag, as_of) in requests {
             if let Some(attempt) = self.reader().find_payment(id_tag)?
                 && attempt.state.is_transient_refusal()
-                && !(attempt.is_own || attempt.is_interrupted || attempt.is_ordered_before(as_of))
+                && !(attempt.is_interrupted || attempt.is_ordered_before(as_of))
+                && (!attempt.is_own
+                    || attempt.ordering.is_some_and(|it| refusals.is_retriable(it.0)))
             {
                 return Ok(true);
             }
@@ -129,32 +152,43 @@ impl ReplicaContext<'_> {
         // A revision must not get parts of two statements, so parts continue all together or not at all.
         let (payments, parts): (Vec<_>, _) = (payments.into_iter())
             .partition(|(it, _)| it.0.payment.kind == TransactionKind::Payment);
-        let payments = payments.into_iter().map(|(it, session)| (vec![it.0], Some(session)));
-        let parts = parts.into_iter().map(|(it, _)| it.0).collect();
         let mut updates = Vec::new();
-        for (mut group, session) in payments.chain([(parts, None)]) {
+        for group in payments.into_iter().map(|it| vec![it]).chain([parts]) {
+            let (mut group, sessions): (Vec<_>, Vec<_>) =
+                group.into_iter().map(|(it, session)| (it.0, session)).unzip();
+            let Some(shard) = group.first().map(TaggedPayment::get_shard) else { continue };
             let mut is_lost_correction = false;
             for part in &group {
                 is_lost_correction |=
-                    matches!(part.payment.kind, TransactionKind::Statement { revision: 1.., .. })
-                        && self.reader().find_attempt(part)?.is_none();
+                    is_correction(part) && self.reader().find_attempt(part)?.is_none();
             }
-            let refusals = &self.replicas.reported_refusals;
-            let may_be_reported =
-                session.is_none_or(|it| refusals.may_be_reported(group[0].id_tag, it));
-            if !may_be_reported && let Some(position) = self.find_inherited_refusal(&group[0])? {
-                group[0].as_of = group[0].as_of.max(position + 1);
+            let refusals = (group.iter_mut().zip(sessions))
+                .map(|(payment, session)| self.supersede_refusal(now_ms, payment, session))
+                .collect::<Result<Vec<_>, _>>()?;
+            if refusals.contains(&Refusal::Unknown) {
+                updates.extend(group.iter().map(|payment| (payment.id_tag, Progress::Returned)));
+                continue;
             }
-            let can_continue = |it: &CheckedPayment| {
-                !(it.follows_refusal && may_be_reported || it.state.is_rejection())
+            let can_continue = |(it, &refusal): (&CheckedPayment, &Refusal)| {
+                !(it.follows_refusal && refusal == Refusal::Reported || it.state.is_rejection())
             };
             match self.reader().check_payments(now_ms, &group)? {
-                Ok(checked) if !is_lost_correction && checked.iter().all(can_continue) => {
+                Ok(checked)
+                    if !is_lost_correction && checked.iter().zip(&refusals).all(can_continue) =>
+                {
+                    if checked.iter().any(|it| it.is_queued) {
+                        self.replicas.reported_refusals.record_resumption(now_ms);
+                    }
                     let Admission { id_tags, states, .. } =
                         self.admitter().admit_payments(now_ms, group, checked);
-                    self.subscribe_coordinator(coordinator, &id_tags, &states);
-                    updates
-                        .extend(id_tags.into_iter().zip(states.into_iter().map(Progress::State)));
+                    self.subscribe_coordinator(coordinator, &id_tags, &states, |_| shard);
+                    let progress = states.into_iter().map(|state| match state {
+                        PaymentState::Pending if self.has_version_5(coordinator) => {
+                            Progress::Resumed(self.ledger.session.get_number())
+                        }
+                        state => Progress::State(state),
+                    });
+                    updates.extend(id_tags.into_iter().zip(progress));
                 }
                 result => {
                     let progress =
@@ -167,19 +201,39 @@ impl ReplicaContext<'_> {
         Ok(())
     }
 
-    /// Returns the position of the latest attempt of `payment`, if it has lacked auditors and was still undecided
-    /// when this process gained the shard. Its owner would have made another.
-    fn find_inherited_refusal(&self, payment: &TaggedPayment) -> Result<Option<u64>, GatewayError> {
-        let Some(Attempt {
-            state: PaymentState::Refused(RefusalReason::TooFewAuditors),
-            ordering: Some((position, _)),
-            ..
-        }) = self.reader().find_attempt(payment)?
+    /// Makes `payment` ask for an attempt after its latest refusal, if that is transient and no client has seen it
+    /// since `session` admitted the payment.
+    fn supersede_refusal(
+        &mut self,
+        now_ms: u64,
+        payment: &mut TaggedPayment,
+        session: u64,
+    ) -> Result<Refusal, GatewayError> {
+        let (refusals, shard) = (&self.replicas.reported_refusals, payment.get_shard());
+        let attempt = self.reader().find_attempt(payment)?;
+        let Some(Attempt { state, ordering: Some((position, _)), .. }) =
+            attempt.filter(Attempt::is_refused)
         else {
-            return Ok(None);
+            // The id's latest attempt can have other content, and hide a refusal.
+            return Ok(Refusal::Reported);
         };
+        // The member may have repeated the current revision since the refusal of a correction.
+        if is_correction(payment) || refusals.has_reported(payment.id_tag) {
+            return Ok(Refusal::Reported);
+        }
         let batch = self.ledger.index_writer.read_batch(position, |it| it.first_position)?;
-        Ok(self.replicas.reported_refusals.is_inherited(payment.id_tag, batch).then_some(position))
+        let is_unreported = refusals.is_inherited(shard, batch)
+            || (position < payment.as_of || refusals.is_retriable(position))
+                && refusals.has_silent_successors(shard, session);
+        if !is_unreported {
+            let is_early = state.is_transient_refusal() && refusals.awaits_resumptions(now_ms);
+            return Ok(if is_early { Refusal::Unknown } else { Refusal::Reported });
+        }
+        if state.is_transient_refusal() && payment.as_of <= position {
+            payment.as_of = position + 1;
+            self.submissions.payments.add_retriable_position(position);
+        }
+        Ok(Refusal::Unreported)
     }
 
     /// Sends `updates` to the coordinators of their payments.
@@ -207,9 +261,10 @@ impl ReplicaContext<'_> {
         coordinator: ReplicaId,
         id_tags: &[Tag],
         states: &[PaymentState],
+        get_shard: impl Fn(Tag) -> Shard,
     ) {
         for (&id_tag, &state) in id_tags.iter().zip(states) {
-            self.replicas.reported_refusals.record_state(id_tag, state);
+            self.replicas.reported_refusals.record_state(id_tag, get_shard(id_tag), state);
             if !state.satisfies(Wait::Verdict) {
                 *self.replicas.subscriptions.entry(id_tag).or_default() |= 1 << coordinator.0;
             }
@@ -221,12 +276,10 @@ impl ReplicaContext<'_> {
         &mut self,
         coordinator: ReplicaId,
         Admission { revisions, id_tags, states }: Admission,
+        get_shard: impl Fn(Tag) -> Shard,
     ) -> Reply {
-        self.subscribe_coordinator(coordinator, &id_tags, &states);
-        let session = match self.ledger.session {
-            Session::Open(number) => number,
-            Session::Opening => 0,
-        };
+        self.subscribe_coordinator(coordinator, &id_tags, &states, get_shard);
+        let session = self.ledger.session.get_number();
         Reply::Admitted { revisions, states: states.into_iter().map(WireState).collect(), session }
     }
 }

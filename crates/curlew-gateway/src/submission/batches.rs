@@ -37,6 +37,11 @@ impl Submissions {
         // numbers. Dealing its batch would report other payments as accepted.
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
         ledger.index_writer.add_own_batch(now.height, batch, Some(&records));
+        for (position, record) in (batch.first_position..).zip(&records) {
+            if ledger.is_replicated() && self.payments.pipeline.has_further_attempt(record.id_tag) {
+                self.payments.add_retriable_position(position);
+            }
+        }
         let admission_times_ms = self.payments.pipeline.list_admission_times_ms(&records);
         let own_batch = OwnBatch::new(
             records.clone(),

@@ -55,6 +55,8 @@ pub(crate) struct Submissions {
     queue_delay: QueueDelay,
     /// The auditors whose connections are to be aborted.
     congested_auditors: BTreeSet<AuditorId>,
+    /// The auditors whose connections have been aborted since the last tick.
+    pub(crate) aborted_auditors: BTreeSet<AuditorId>,
     vote_queue: VoteQueue,
     pub(crate) voids: VoidQueue,
     /// The auditors that witnesses found late, until a vote of theirs is timely.
@@ -73,6 +75,7 @@ impl Submissions {
             congestion: CongestionController::new(timeout_ms, ledger.replica_config.count),
             queue_delay: QueueDelay::default(),
             congested_auditors: BTreeSet::new(),
+            aborted_auditors: BTreeSet::new(),
             vote_queue: VoteQueue::default(),
             voids: VoidQueue::default(),
             late_auditors: BTreeSet::new(),
@@ -175,6 +178,7 @@ impl Submissions {
     }
 
     pub(crate) fn take_congested_auditors(&mut self) -> BTreeSet<AuditorId> {
+        self.aborted_auditors.extend(&self.congested_auditors);
         std::mem::take(&mut self.congested_auditors)
     }
 

@@ -1,5 +1,7 @@
 //! The states of a member's payments, and the changes to publish.
 
+use std::ops::Range;
+
 use curlew_api::PaymentState;
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
@@ -36,11 +38,20 @@ pub(crate) struct Payments {
     /// By position, the acceptances of own payments that are reported as pending until they have a verdict or
     /// are [flushed](crate::verdict_durability).
     pub(crate) unreported_acceptances: HashMap<u64, (Tag, PaymentState)>,
+    /// The attempts whose transient refusal this process does not report, until it has told the member's other processes.
+    pub(crate) retriable_positions: Vec<Range<u64>>,
     pub(super) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }
 
 impl Payments {
+    pub(crate) fn add_retriable_position(&mut self, position: u64) {
+        match self.retriable_positions.last_mut() {
+            Some(last) if last.end == position => last.end += 1,
+            _ => self.retriable_positions.push(position..position + 1),
+        }
+    }
+
     /// Reports the acceptance at `position`, if it is unreported.
     pub(crate) fn release_acceptance(&mut self, position: u64) {
         self.updates.extend(self.unreported_acceptances.remove(&position));
@@ -94,6 +105,7 @@ impl Payments {
                     let is_orphaned = record.origin.is_some_and(|origin| origin.is_orphaned);
                     let is_counted = !is_orphaned && !own_batch.is_uplink_late && !is_superseded();
                     if self.pipeline.retry_payment(id_tag, is_counted) {
+                        self.add_retriable_position(position);
                         continue;
                     }
                 }

@@ -174,6 +174,11 @@ impl Pipeline {
         self.payments.get(&id_tag).is_some_and(|pending| position < pending.tagged.as_of)
     }
 
+    /// Whether [`Self::retry_payment`] will queue or release the payment at its next refusal, even if that is counted.
+    pub(crate) fn has_further_attempt(&self, id_tag: Tag) -> bool {
+        self.payments.get(&id_tag).is_some_and(|it| it.refusal_count + 1 < MAX_ATTEMPT_COUNT)
+    }
+
     pub(crate) fn remove_payment(&mut self, id_tag: Tag) {
         self.payments.remove(&id_tag);
     }

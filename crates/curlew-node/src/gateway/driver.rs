@@ -260,7 +260,7 @@ impl Driver {
         }
         if let Some(endpoint) = &self.replica_endpoint {
             let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
-            endpoint.send_all(to_replicas);
+            super::replica_links::send_frames(endpoint, to_replicas);
         }
         frames.into_iter().for_each(|(peer, frame)| self.router.send_frame(now_ms, peer, frame));
         self.endpoint.send_all(self.router.poll_frames(now_ms));

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_gateway::ReplicaFrame;
 use curlew_messages::NodeId;
 use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
-use curlew_transport::{Endpoint, Event, Events, MAX_FRAME_BYTES, Peer};
+use curlew_transport::{Endpoint, Event, Events, MAX_FRAME_BYTES, Peer, PeerId, SendError};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 
@@ -49,6 +50,22 @@ pub(super) async fn start_replica_endpoint(
     let registry = registry.sub_registry_with_prefix("replica");
     start_endpoint_with_peers(identity, Some(config.listen_address), peers.collect(), registry)
         .await
+}
+
+/// Sends `frames`, and aborts a connection that cannot take one. The processes repeat their work only after the
+/// end of a connection, so none may continue after a lost frame.
+pub(super) fn send_frames<P: PeerId>(
+    endpoint: &Endpoint<P>,
+    frames: impl Iterator<Item = (P, Bytes)>,
+) {
+    for (peer, frame) in frames {
+        if let Err(error @ (SendError::QueueFull { .. } | SendError::TooLarge { .. })) =
+            endpoint.send(peer, frame)
+        {
+            tracing::warn!(?peer, %error, "restarting the connection to another gateway process");
+            endpoint.abort_connection(peer);
+        }
+    }
 }
 
 /// Passes `events` to the driver. Heartbeats skip the wait for the index, or a process with a slow disk
@@ -110,4 +127,49 @@ fn decode_event(event: Event<NodeId>) -> Option<Input> {
             Input::Frame(peer.as_replica()?.1, ReplicaFrame::decode(&frame)?)
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
+    use curlew_transport::Config;
+
+    use super::*;
+
+    /// Starts the endpoint of the process `instance` of two.
+    async fn start_endpoint(
+        instance: u8,
+        dial_address: Option<String>,
+    ) -> (Endpoint<u8>, Events<u8>) {
+        let keystore = Arc::new(SoftwareKeystore::from_seed(&[1; 32].into()));
+        let peer = Peer {
+            id: 1 - instance,
+            name: "replica".into(),
+            public_key: keystore.public_key(),
+            instance: 1 - instance,
+            dial_address,
+            max_frame_bytes: MAX_FRAME_BYTES,
+            added_delay: Duration::ZERO,
+            is_transient: false,
+        };
+        let listen_address = Some(([127, 0, 0, 1], 0).into());
+        let network_id = Digest([7; 32]);
+        let config = Config { keystore, instance, network_id, listen_address, peers: vec![peer] };
+        Endpoint::start(config, &mut Registry::default()).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn dropped_frame_ends_its_connection() {
+        let (listener, mut events) = start_endpoint(0, None).await;
+        let _dialer = start_endpoint(1, listener.local_address().map(|it| it.to_string())).await;
+        for (length, frame_count) in [(MAX_FRAME_BYTES + 1, 1), (1 << 20, 100)] {
+            assert_eq!(events.recv().await, Some(Event::Connected(1)));
+            let frame = (1, Bytes::from(vec![0; length]));
+            send_frames(&listener, std::iter::repeat_n(frame, frame_count));
+            let event = tokio::time::timeout(Duration::from_secs(60), events.recv()).await;
+            assert_eq!(event, Ok(Some(Event::Disconnected(1))));
+        }
+    }
 }

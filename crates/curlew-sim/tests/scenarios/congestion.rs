@@ -2,7 +2,9 @@
 
 use curlew_api::Wait;
 use curlew_gateway::Request;
+use curlew_messages::NodeId;
 use curlew_messages::entry::EntryBody;
+use curlew_messages::shards::ReplicaId;
 use curlew_rules::{Policy, SizeClass};
 use curlew_sim::{Config, Fault, LinkConditions, Simulation};
 
@@ -182,6 +184,42 @@ fn overloaded_gateway_rejects_new_payments_and_answers_repetitions() {
     let late = simulation.submit_payments(MEMBER, 1, 0);
     assert_eq!(simulation.get_state(late[0]), None);
     wait_for_verdicts(&mut simulation, &[payments, late].concat());
+    assert_clean(simulation);
+}
+
+#[test]
+fn replica_without_shards_rejects_requests_while_an_owner_is_overloaded() {
+    let mut simulation = start_with_uplink(20.0, 30, 2);
+    let owner = NodeId::Replica(MEMBER, ReplicaId(1));
+    let auditors =
+        Vec::from_iter(simulation.list_nodes().filter(|it| matches!(it, NodeId::Auditor(_))));
+    auditors.into_iter().for_each(|auditor| simulation.notify_disconnection(GATEWAY, auditor));
+    let owns_all = |it: &Simulation| it.get_replica(owner).unwrap().get_owned_shards().len() == 64;
+    assert!(simulation.run_until(TIMEOUT_MS, owns_all));
+    let payments = simulation.submit_payments(MEMBER, 500, 0);
+    assert!(simulation.run_until(3000, is_rejecting));
+    wait_for_verdicts(&mut simulation, &payments);
+    assert!(!is_rejecting(&simulation));
+}
+
+#[test]
+fn replica_keeps_its_shards_while_it_restores_the_connections_that_it_has_aborted() {
+    let mut simulation = start_with_uplink(10.0, 30, 3);
+    simulation.open_window(GATEWAY);
+    let count_claims = |it: &Simulation| list_events(it).filter_map(|it| it.get_claim()).count();
+    let (claim_count, payments) =
+        (count_claims(&simulation), simulation.submit_payments(MEMBER, 900, 0));
+    let has_refusal =
+        |it: &Simulation| it.get_gateway(MEMBER).unwrap().statistics().refused_count > 0;
+    assert!(simulation.run_until(TIMEOUT_MS, has_refusal));
+    // The handshakes take 1 s.
+    let auditors =
+        Vec::from_iter(simulation.list_nodes().filter(|it| matches!(it, NodeId::Auditor(_))));
+    auditors.into_iter().for_each(|auditor| simulation.notify_disconnection(GATEWAY, auditor));
+    simulation.run_for(1000);
+    simulation.end_all_faults();
+    wait_for_verdicts(&mut simulation, &payments);
+    assert_eq!(count_claims(&simulation), claim_count);
     assert_clean(simulation);
 }
 

@@ -106,8 +106,10 @@ fn new_owner_admits_no_payment_until_it_has_the_records_before_its_claim() {
 #[test]
 fn processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals() {
     let mut simulation = start_replicas_with(Config { replica_count: 2, ..Config::new(0, 7) });
-    let count_claims =
-        |it: &Simulation| list_events(it).filter_map(|event| event.get_claim()).count();
+    let count_claims = |it: &Simulation| {
+        let claims = list_events(it).filter_map(|event| event.get_claim());
+        claims.filter(|claim| !claim.failed_replicas.is_empty()).count()
+    };
     for [sender, recipient] in [[0, 1], [1, 0]] {
         simulation
             .begin_fault(Fault::OneWayPartition(vec![REPLICAS[sender]], vec![REPLICAS[recipient]]));

@@ -2,6 +2,9 @@
 
 mod advices;
 mod failover;
+mod frame_sizes;
+mod handovers;
+mod partial_failures;
 mod records;
 mod requests;
 mod stale_owners;
