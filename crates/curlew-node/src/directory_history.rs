@@ -25,8 +25,10 @@ const DIRECTORIES: [&str; 4] = [".", "shares", "shares/intake", "shares/vault"];
 /// Those with the files of shares. A restore of files replaces them, even if it keeps their parents.
 const LEAF_DIRECTORIES: [&str; 2] = ["shares/intake", "shares/vault"];
 /// The number is in the name, so a backup that is copied over a directory leaves the latest one. The file is
-/// hidden, so it does not count as the data of a mount point. In [`LEAF_DIRECTORIES`] it holds the counter.
+/// hidden, so it does not count as the data of a mount point.
 const START_FILE_PREFIX: &str = ".start-";
+/// The same for the counter of the latest commit, in [`LEAF_DIRECTORIES`].
+const COMMIT_FILE_PREFIX: &str = ".commit-";
 const RECORD_PREFIX: &str = "curlew-directories-1 ";
 const COUNTER_PREFIX: &str = "curlew-counter-1 ";
 /// Bounds [`Record::former`].
@@ -71,8 +73,10 @@ pub(crate) struct DirectoryHistory {
     counter_path: PathBuf,
     /// The last counter of the store in [`Record::current`].
     counter: DiskCounter,
-    /// The open files that hold the counter, once this process has recorded its start.
-    counter_files: Vec<File>,
+    /// Whether this process has recorded its start.
+    has_started: bool,
+    /// The open file at `counter_path`, if this process has written it.
+    counter_file: Option<File>,
 }
 
 /// One of [`DIRECTORIES`], compared with the one of the latest start.
@@ -81,7 +85,7 @@ struct Comparison {
     has_same_id: bool,
     is_leaf: bool,
     lacks_start: bool,
-    /// It has the latest start, but not the latest counter. A power loss can cause that too.
+    /// It has an earlier counter than the latest. A power loss can cause that too.
     lacks_commit: bool,
     /// Whether it has another id, and there is evidence that the latest directory still exists.
     is_separate: bool,
@@ -106,7 +110,8 @@ impl DirectoryHistory {
             record,
             counter: read_counter(&counter_path)?.unwrap_or_default(),
             counter_path,
-            counter_files: Vec::new(),
+            has_started: false,
+            counter_file: None,
         })
     }
 
@@ -142,7 +147,7 @@ impl DirectoryHistory {
             let path = PathBuf::from_iter(self.data_directory.join(name).components());
             let Some(id) = DirectoryId::read(&path)? else { continue };
             let number = read_start_number(&path)?.unwrap_or(0);
-            let counter = read_counter(&get_start_path(&path, self.record.start_number))?;
+            let counter = list_commit_files(&path)?.into_iter().max();
             // The id of a file system can change at a reboot.
             let has_same_id = DirectoryId { file_system: latest.file_system, ..id } == *latest;
             let is_separate = id != *latest
@@ -178,30 +183,33 @@ impl DirectoryHistory {
     /// It does not sync. After a power loss, the files can therefore be behind the store, which makes the
     /// auditor refuse only a disk that is old.
     pub(crate) fn record_counter(&mut self, counter: DiskCounter) -> io::Result<()> {
-        let DiskCounter { incarnation, count } = counter;
-        let content = encode_marker(&format!("{COUNTER_PREFIX}{incarnation:020} {count:020}"));
-        if self.counter_files.is_empty() {
+        let content = encode_marker(&format!("{COUNTER_PREFIX}{}", format_counter(counter)));
+        let previous = std::mem::replace(&mut self.counter, counter);
+        if !std::mem::replace(&mut self.has_started, true) {
             return self.record_start(content.as_bytes());
         }
-        self.counter_files.iter().try_for_each(|file| file.write_all_at(content.as_bytes(), 0))
+        for directory in LEAF_DIRECTORIES.map(|name| self.data_directory.join(name)) {
+            let [source, target] = [previous, counter].map(|it| get_commit_path(&directory, it));
+            // A deleted file only takes evidence away.
+            ignore_missing(fs::rename(source, target))?;
+        }
+        self.counter_file.iter().try_for_each(|file| file.write_all_at(content.as_bytes(), 0))
     }
 
-    /// Writes the number of a new start and `counter_content` into the directories, and then records them, so
-    /// that a crash leaves no directory behind the record.
+    /// Writes the number of a new start and the counter into the directories, and then records them, so that a
+    /// crash leaves no directory behind the record.
     fn record_start(&mut self, counter_content: &[u8]) -> io::Result<()> {
         let paths = DIRECTORIES.map(|name| (name, self.data_directory.join(name)));
         let Record { start_number, current, former } = &mut self.record;
-        let open_file = |path: &Path| File::options().write(true).open(path);
         for (_, path) in &paths {
             *start_number = read_start_number(path)?.unwrap_or(0).max(*start_number);
         }
         *start_number = start_number.saturating_add(1);
         former.splice(..0, std::mem::take(current).into_values());
         for (name, path) in paths {
-            let is_leaf = LEAF_DIRECTORIES.contains(&name);
-            write_start_file(&path, *start_number, if is_leaf { counter_content } else { b"" })?;
-            if is_leaf {
-                self.counter_files.push(open_file(&get_start_path(&path, *start_number))?);
+            write_start_number(&path, *start_number)?;
+            if LEAF_DIRECTORIES.contains(&name) {
+                write_commit_file(&path, self.counter)?;
             }
             current.extend(DirectoryId::read(&path)?.map(|id| (name.to_owned(), id)));
         }
@@ -210,9 +218,9 @@ impl DirectoryHistory {
         let text = format!("{RECORD_PREFIX}{}", serde_json::to_string(&self.record)?);
         let result = write_durably(&self.record_path, encode_marker(&text).as_bytes())
             .and_then(|()| write_durably(&self.counter_path, counter_content))
-            .and_then(|()| open_file(&self.counter_path));
+            .and_then(|()| File::options().write(true).open(&self.counter_path));
         match result {
-            Ok(file) => self.counter_files.push(file),
+            Ok(file) => self.counter_file = Some(file),
             Err(error) => {
                 warn!(%error, "cannot record beside key_file which directories the auditor runs on")
             }
@@ -221,17 +229,36 @@ impl DirectoryHistory {
     }
 }
 
-/// Returns `None` if the file is absent or corrupt, or of an earlier release.
+/// Returns `None` if the file is absent or corrupt.
 fn read_counter(path: &Path) -> io::Result<Option<DiskCounter>> {
     let content = ignore_missing(fs::read(path))?.unwrap_or_default();
-    Ok(decode_marker(&content).and_then(|text| {
-        let (incarnation, count) = text.strip_prefix(COUNTER_PREFIX)?.split_once(' ')?;
-        Some(DiskCounter { incarnation: incarnation.parse().ok()?, count: count.parse().ok()? })
-    }))
+    Ok(decode_marker(&content).and_then(|text| parse_counter(text.strip_prefix(COUNTER_PREFIX)?)))
 }
 
-fn get_start_path(directory: &Path, number: u64) -> PathBuf {
-    directory.join(format!("{START_FILE_PREFIX}{number}"))
+/// Its length is constant, so that it can be overwritten in place.
+fn format_counter(DiskCounter { incarnation, count }: DiskCounter) -> String {
+    format!("{incarnation:020}-{count:020}")
+}
+
+fn parse_counter(text: &str) -> Option<DiskCounter> {
+    let (incarnation, count) = text.split_once('-')?;
+    Some(DiskCounter { incarnation: incarnation.parse().ok()?, count: count.parse().ok()? })
+}
+
+fn get_commit_path(directory: &Path, counter: DiskCounter) -> PathBuf {
+    directory.join(format!("{COMMIT_FILE_PREFIX}{}", format_counter(counter)))
+}
+
+fn write_commit_file(directory: &Path, counter: DiskCounter) -> io::Result<()> {
+    let mut others = list_commit_files(directory)?.into_iter().filter(|&it| it != counter);
+    write_durably(&get_commit_path(directory, counter), b"")?;
+    others.try_for_each(|it| LabeledDisk.remove_file(&get_commit_path(directory, it)))
+}
+
+/// Returns their counters.
+fn list_commit_files(directory: &Path) -> io::Result<Vec<DiskCounter>> {
+    let names = ignore_missing(LabeledDisk.list_file_names(directory))?.unwrap_or_default();
+    Ok(names.iter().filter_map(|it| parse_counter(it.strip_prefix(COMMIT_FILE_PREFIX)?)).collect())
 }
 
 /// Returns `None` for a new directory, and for one of an earlier release.
@@ -239,10 +266,10 @@ fn read_start_number(directory: &Path) -> io::Result<Option<u64>> {
     Ok(list_start_files(directory)?.into_iter().max())
 }
 
-fn write_start_file(directory: &Path, number: u64, content: &[u8]) -> io::Result<()> {
-    let get_path = |number| get_start_path(directory, number);
+fn write_start_number(directory: &Path, number: u64) -> io::Result<()> {
+    let get_path = |number| directory.join(format!("{START_FILE_PREFIX}{number}"));
     let earlier_numbers = list_start_files(directory)?;
-    write_durably(&get_path(number), content)?;
+    write_durably(&get_path(number), b"")?;
     earlier_numbers.into_iter().try_for_each(|it| LabeledDisk.remove_file(&get_path(it)))
 }
 

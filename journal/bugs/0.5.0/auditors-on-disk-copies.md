@@ -19,9 +19,10 @@ is reported under version 3. A former volume is refused in each case, so the run
 | Refuse every old disk. | The only rule without a guess. It ends the unattended repair of a restored backup and of a truncated file, which the fault tests require. |
 | A further start number at each stop, as the tester proposed. | It misses a kill. |
 | Refuse at once if a directory's counter is below the record. | The writes are not synced, so a power loss would refuse an intact disk. A lower counter only makes the disk separate. |
+| The counter as the content of a file in each directory. | The first version. A backup of the same run that is copied over the directory overwrites that file, and so looked like a snapshot. The counter is now in the name. |
 | A hard link beside the key, whose link count shows that the directory still exists. | It fails across file systems, and across the bind mounts of a systemd unit. |
 
-**Cost.** Three unsynced writes of about 130 bytes for each commit, not measured separately. With a read-only key directory, and after a power loss that also damages the intake log, an old disk needs `accept-disk`.
+**Cost.** Two renames and one write of about 130 bytes for each commit, all unsynced and not measured separately. With a read-only key directory, and after a power loss that also damages the intake log, an old disk needs `accept-disk`.
 
 **Still open.** A latest directory that was moved far away on the same file system looks deleted. A snapshot of only the vault, from after its last job, has a valid counter. A snapshot of the whole machine from after its last ordered report
 looks current. The other holders repair what such a disk lacks.

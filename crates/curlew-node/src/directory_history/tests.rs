@@ -31,7 +31,7 @@ impl Machine {
         DirectoryHistory::load_files(&self.get_path("data"), &self.get_path("node.key")).unwrap()
     }
 
-    /// A `target` that exists keeps its ids, as in a snapshot of a block device.
+    /// A `target` that exists keeps its ids and its other files.
     fn copy_directory(&self, source: &str, target: &str) {
         let paths = [source, target].map(|it| self.get_path(it));
         assert!(Command::new("cp").arg("-aT").args(paths).status().unwrap().success());
@@ -77,6 +77,12 @@ fn block_snapshot_from_the_latest_run_is_separate() {
     for name in DIRECTORIES {
         let machine = Machine::create();
         machine.copy_directory(&format!("copy/{name}"), &format!("data/{name}"));
+        assert_eq!(machine.classify_disk(), (DiskOrigin::InPlace(LATEST), false), "{name}");
+        // Unlike a backup that is copied over the directory, a snapshot has no later file.
+        let leaves = LEAF_DIRECTORIES.iter().filter(|it| name == "." || it.starts_with(name));
+        for directory in leaves.map(|it| machine.get_path("data").join(it)) {
+            fs::remove_file(get_commit_path(&directory, LATEST)).unwrap();
+        }
         assert_eq!(machine.classify_disk(), (DiskOrigin::Separate(LATEST), false), "{name}");
     }
 }
