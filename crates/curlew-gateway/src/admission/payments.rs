@@ -171,8 +171,8 @@ impl Reader<'_> {
             Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
                 Err(BarReason::TotalsNotFixed)
             }
-            // The coordinator knows the counterparty, so this process is behind, and another may have the payment.
-            Ok(()) if self.ledger.is_replicated() && lacks_counterparty => {
+            // The caller knows the counterparty, so a later policy adds it, and a refusal would not be permanent.
+            Ok(()) if lacks_counterparty => {
                 return Err(Rejection::NotReady(UNKNOWN_COUNTERPARTY_REASON));
             }
             Ok(()) => {
