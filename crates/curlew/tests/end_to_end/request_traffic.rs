@@ -221,7 +221,6 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
         cluster.write_file(&format!("{id}.json"), advices);
     }
     let payments = cluster.run_offline("validate sent.csv --output json").expect_json();
-    cluster.write_file("sent.json", payments.to_string());
     let row = format_row("r", "m01,m02");
     cluster.write_file("return.csv", format!("{PAYMENT_HEADER},original_payment_id\n{row},full\n"));
     cluster.write_balances("balances.csv", &[format!("m01,EUR,{DATE},0,9")]);
@@ -253,11 +252,6 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
         cluster
             .run_offline("submit invalid.csv --config cluster/clients/m01.toml")
             .expect_error(&["counterparty"]);
-    });
-    fixture.assert_silent("the Python client", || {
-        let mut command = Command::new("python3");
-        command.args(["-B", "-c", PYTHON_CALLS, DATE]).env("PYTHONPATH", PYTHON_DIRECTORY);
-        Execution::from_command(command.current_dir(cluster.get_path(""))).expect_success();
     });
     cluster.run_command(&format!("day cut-off {DATE}")).expect_success();
     wait_until("the totals are fixed", || {
@@ -298,6 +292,28 @@ fn undeclared_commands_and_requests_send_what_an_idle_gateway_sends() {
             });
         }
     }
+}
+
+#[test]
+#[ignore = "needs Python; .ci/run runs it"]
+fn python_client_sends_what_an_idle_gateway_sends_for_undeclared_requests() {
+    let fixture = Fixture::start("");
+    let cluster = &fixture.cluster;
+    for (file, sender, receiver) in [("sent.csv", "m01", "m02"), ("received.csv", "m02", "m01")] {
+        cluster.write_payments(file, &[format!("a,{sender},{receiver},D1,C1,9,EUR,{DATE}")]);
+        fixture.run_as_member(sender, &format!("submit {file} --wait"));
+    }
+    cluster
+        .write_file("full.json", fixture.run_as_member("m02", "advice create received.csv --all"));
+    cluster.write_file(
+        "sent.json",
+        cluster.run_offline("validate sent.csv --output json").expect_success(),
+    );
+    fixture.assert_silent("the Python client", || {
+        let mut command = Command::new("python3");
+        command.args(["-B", "-c", PYTHON_CALLS, DATE]).env("PYTHONPATH", PYTHON_DIRECTORY);
+        Execution::from_command(command.current_dir(cluster.get_path(""))).expect_success();
+    });
 }
 
 #[test]
