@@ -117,7 +117,8 @@ fn batch_expires_while_leaders_are_skipped_and_others_are_stopped() {
     for firm_count in 7..=13u8 {
         let mut simulation = start_simulation(Config::new(0, firm_count.into()));
         let faulty_count = (firm_count - 1) / 3;
-        let leaders = BTreeSet::from_iter((0..faulty_count).map(FirmId));
+        // No leader is skipped after more than `f` failed views, so working ones lie between these.
+        let leaders = BTreeSet::from_iter((0..faulty_count).map(|index| FirmId(2 * index)));
         let (height, findings) = (
             simulation.blocks().len() as u64,
             SlowNodes { leaders: leaders.clone(), ..SlowNodes::default() },
@@ -127,7 +128,7 @@ fn batch_expires_while_leaders_are_skipped_and_others_are_stopped() {
             simulation.add_entry(simulation.fixture().sign_entry(EntryBody::Lateness(report)));
         }
         assert!(simulation.run_until(2000, |it| it.list_skipped_leaders() == leaders));
-        stop_firms(&mut simulation, firm_count - faulty_count..firm_count);
+        stop_firms(&mut simulation, 2 * faulty_count..3 * faulty_count);
         capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
         submit_payment(&mut simulation, MEMBER);
         // The skips last for 10 s.
