@@ -128,6 +128,11 @@ impl DiskReporter {
 }
 
 impl Auditor {
+    /// Makes the auditor download only the policies that `store` lacks, and add them to it.
+    pub fn set_policy_store(&mut self, store: Box<dyn curlew_follower::PolicyStore>) {
+        self.follower.set_policy_store(store);
+    }
+
     /// Has the ledger check the `counter` that the store was opened with. The store does not advance
     /// it until then. `nonce` is random.
     pub fn start_disk_check(&mut self, counter: DiskCounter, origin: DiskOrigin, nonce: u64) {

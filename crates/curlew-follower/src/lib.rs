@@ -35,7 +35,7 @@ pub use self::blocks::FollowedBlock;
 pub use self::entries::VoteRelay;
 use self::omissions::Omissions;
 use self::sources::{SOURCE_COUNT, Sources};
-pub use self::wait::WaitTimer;
+pub use self::wait::{PolicyStore, WaitTimer};
 use crate::confirmation::Confirmations;
 use crate::pacing::Now;
 use crate::roster_tracker::RosterTracker;
@@ -95,6 +95,9 @@ pub struct Follower {
     records_member: Option<MemberId>,
     queue: VecDeque<FollowedBlock>,
     policy: Option<LoadedPolicy>,
+    policy_store: Option<Box<dyn PolicyStore>>,
+    /// The last policy that was looked up in `policy_store`.
+    looked_up_policy: Option<PolicyId>,
     /// How far the last block was behind the latest block of its senders, by the lowest claim.
     backlog_count: u64,
     last_block_ms: Option<u64>,
@@ -124,6 +127,8 @@ impl Follower {
             records_member: None,
             queue: VecDeque::new(),
             policy: None,
+            policy_store: None,
+            looked_up_policy: None,
             backlog_count: u64::MAX,
             last_block_ms: None,
             last_caught_up_ms: None,
@@ -313,6 +318,7 @@ impl Follower {
                 let Some(id) = missing.filter(|_| !content.is_empty()) else { return true };
                 let Some(policy) = LoadedPolicy::load(id, content) else { return false };
                 self.policy = Some(policy);
+                self.policy_store.iter().for_each(|store| store.write_policy(id, content));
                 self.timers.stop(Timer::PolicyRequest);
                 true
             }
@@ -360,6 +366,7 @@ impl Follower {
     /// Returns the next block once its policy and its roster are loaded.
     pub fn poll_block(&mut self) -> Option<FollowedBlock> {
         let network = self.rosters.get_network(self.queue.front()?.block.result.header.roster)?;
+        self.load_stored_policy();
         let followed = self.find_missing_policy().is_none().then(|| self.queue.pop_front())??;
         self.wait_timer = WaitTimer::default();
         Some(FollowedBlock { network, ..followed })

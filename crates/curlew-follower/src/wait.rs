@@ -5,11 +5,20 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::message::{Message, Outbox};
 use tracing::warn;
 
-use crate::{Follower, STALL_TIMEOUT_MS, Timer};
+use crate::{Follower, LoadedPolicy, STALL_TIMEOUT_MS, Timer};
 
 /// Long enough to ask each of 12 ledger nodes once.
 const WAIT_TIMEOUT_MS: u64 = 5000;
 const WARNING_INTERVAL_MS: u64 = 30_000;
+
+/// Keeps a follower's policies across restarts.
+pub trait PolicyStore: Send + Sync {
+    /// Returns the unverified content of policy `version`, if the store has it.
+    fn read_policy(&self, version: u64) -> Option<Vec<u8>>;
+
+    /// Starts to store the verified `content` of the policy `id`, without blocking.
+    fn write_policy(&self, id: PolicyId, content: &[u8]);
+}
 
 /// Times a wait for a reply that any ledger node should have.
 #[derive(Default)]
@@ -35,6 +44,22 @@ impl WaitTimer {
 }
 
 impl Follower {
+    /// Makes the follower download only the policies that `store` lacks, and add them to it.
+    pub fn set_policy_store(&mut self, store: Box<dyn PolicyStore>) {
+        self.policy_store = Some(store);
+    }
+
+    pub(crate) fn load_stored_policy(&mut self) {
+        if let Some(id) = self.find_missing_policy()
+            && self.looked_up_policy.replace(id) != Some(id)
+            && let Some(content) =
+                self.policy_store.as_ref().and_then(|it| it.read_policy(id.version))
+            && let Some(policy) = LoadedPolicy::load(id, &content)
+        {
+            self.policy = Some(policy);
+        }
+    }
+
     /// Returns what the next block has long been waiting for, if anything.
     pub fn check_progress(&self, now_ms: u64) -> Result<(), &'static str> {
         match self.wait_timer.has_timed_out(now_ms) {
@@ -52,6 +77,7 @@ impl Follower {
     }
 
     pub(crate) fn request_policy(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        self.load_stored_policy();
         let roster = self.queue.front().map(|next| next.block.result.header.roster);
         let roster_request = roster.and_then(|needed| self.rosters.create_request(needed));
         let policy_version = self.find_missing_policy().map(|id| id.version);

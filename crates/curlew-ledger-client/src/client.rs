@@ -12,10 +12,12 @@ use curlew_messages::certificate::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, Message};
 use curlew_messages::segment_requests::SegmentRequest;
 use curlew_messages::{Network, NodeId, codec};
-use curlew_transport::Endpoint;
+use curlew_transport::{Endpoint, SendError};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tracing::trace;
+
+use crate::queries::REPLY_TIMEOUT;
 
 /// Equal for a request and its reply.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -128,7 +130,7 @@ impl LedgerClient {
     }
 
     /// Prepares to send all `requests` to each node in turn. The next node is asked when no reply has
-    /// arrived for `timeout`.
+    /// arrived for `timeout`, unless a long one is arriving.
     pub fn start_query(&self, requests: &[Message<'_>], timeout: Duration) -> Query<'_> {
         let mut nodes: VecDeque<_> =
             self.network.borrow().firms().map(NodeId::Ledger).enumerate().collect();
@@ -207,10 +209,13 @@ impl Query<'_> {
     /// Returns a further node with its unverified reply to each request, or `None` if no node is left.
     pub async fn receive_replies(&mut self) -> Option<(NodeId, Vec<Bytes>)> {
         loop {
-            let has_asked = self.ask_next_node();
-            while !self.replies.is_empty()
+            let (is_deferred, timeout) = match self.ask_next_node() {
+                Err(SendError::ReplyInProgress) => (true, self.timeout.min(REPLY_TIMEOUT)),
+                _ => (false, self.timeout),
+            };
+            while (is_deferred || !self.replies.is_empty())
                 && let Ok(Some((node, frame))) =
-                    tokio::time::timeout(self.timeout, self.receiver.recv()).await
+                    tokio::time::timeout(timeout, self.receiver.recv()).await
             {
                 let Some((index, mut frames)) = self.replies.remove(&node) else { continue };
                 frames.push(frame);
@@ -221,36 +226,50 @@ impl Query<'_> {
                     }
                     return Some((node, frames));
                 }
-                self.send_next_request(node, index, frames);
+                let _ = self.send_next_request(node, index, frames);
             }
-            if !has_asked || self.unasked_nodes.is_empty() {
+            if self.unasked_nodes.is_empty() && !self.is_reply_in_progress() {
                 return None;
             }
         }
     }
 
-    /// Sends the first request to the next connected node, and returns whether there is one.
-    fn ask_next_node(&mut self) -> bool {
-        while let Some((index, node)) = self.unasked_nodes.pop_front() {
-            if self.send_next_request(node, index, Vec::new()) {
-                return true;
-            }
-        }
-        false
+    fn is_reply_in_progress(&self) -> bool {
+        let mut requests = self.replies.values().map(|(_, it)| &self.requests[it.len()].1);
+        requests.any(|request| self.client.endpoint.is_reply_in_progress(request))
     }
 
-    /// Sends `node` the request that follows its `replies`, and returns whether it was queued.
-    fn send_next_request(&mut self, node: NodeId, index: usize, replies: Vec<Bytes>) -> bool {
-        let Some((key, frame)) = self.requests.get(replies.len()).cloned() else { return false };
+    /// Sends the first request to the next connected node.
+    fn ask_next_node(&mut self) -> Result<(), SendError> {
+        while let Some((index, node)) = self.unasked_nodes.pop_front() {
+            match self.send_next_request(node, index, Vec::new()) {
+                Ok(()) => return Ok(()),
+                Err(error @ SendError::ReplyInProgress) => {
+                    self.unasked_nodes.push_back((index, node));
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+        Err(SendError::Disconnected)
+    }
+
+    /// Sends `node` the request that follows its `replies`.
+    fn send_next_request(
+        &mut self,
+        node: NodeId,
+        index: usize,
+        replies: Vec<Bytes>,
+    ) -> Result<(), SendError> {
+        let (key, frame) =
+            self.requests.get(replies.len()).cloned().ok_or(SendError::UnknownPeer)?;
         trace!(target: "ledger_requests", "{frame:x}");
         // The lock keeps the reply from being routed before the waiter is registered.
         let mut waiters = self.client.waiters.lock();
-        let is_sent = self.client.endpoint.send(node, frame).is_ok();
-        if is_sent {
-            waiters.entry((node, key)).or_default().push(self.sender.clone());
-            self.replies.insert(node, (index, replies));
-        }
-        is_sent
+        self.client.endpoint.send(node, frame)?;
+        waiters.entry((node, key)).or_default().push(self.sender.clone());
+        self.replies.insert(node, (index, replies));
+        Ok(())
     }
 }
 

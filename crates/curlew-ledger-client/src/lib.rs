@@ -7,6 +7,7 @@
 mod advice_counters;
 mod anonymity_set;
 mod client;
+mod long_replies;
 mod node_reports;
 mod queries;
 mod segments;
@@ -22,6 +23,7 @@ use curlew_transport::{MAX_FRAME_BYTES, Peer};
 pub use self::advice_counters::CounterGroup;
 pub use self::anonymity_set::{PartRequest, SetFetcher};
 pub use self::client::{LedgerClient, NodeSelection, Query};
+pub use self::long_replies::get_reply_prefix;
 pub use self::segments::{RemoteBlobs, verify_segment_proof};
 pub use self::session::{LedgerSession, QueryContext, wait_for_response};
 

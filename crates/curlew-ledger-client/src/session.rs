@@ -81,6 +81,7 @@ impl LedgerSession {
         };
         let (endpoint, events) = (Endpoint::start(config, &mut Registry::default()).await)
             .context("cannot start the transport")?;
+        endpoint.deduplicate_requests(crate::get_reply_prefix);
         let (network_sender, networks) = watch::channel(network.clone());
         let client = Arc::new(LedgerClient::new(endpoint.clone(), networks, NodeSelection::Sticky));
         let mut follower = Follower::new(network, 0, FIRST_HEIGHT);

@@ -15,6 +15,7 @@ mod links;
 pub mod membership;
 mod monitoring;
 mod node_user;
+mod policy_store;
 mod process;
 
 pub use auditor::run_auditor;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Context;
-use curlew_ledger_client::describe_ledger_peer;
+use curlew_ledger_client::{describe_ledger_peer, get_reply_prefix};
 use curlew_messages::entry::MAX_ENTRY_BYTES;
 use curlew_messages::message::MAX_CONTROL_FRAME_BYTES;
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
@@ -45,7 +45,9 @@ pub(crate) async fn start_endpoint_with_peers(
         peers,
     };
     let describe = || format!("cannot start the transport on {listen_address:?}");
-    Endpoint::start(config, registry).await.with_context(describe)
+    let (endpoint, events) = Endpoint::start(config, registry).await.with_context(describe)?;
+    endpoint.deduplicate_requests(get_reply_prefix);
+    Ok((endpoint, events))
 }
 
 /// Returns the peers of `own` in the roster of `network`.

@@ -21,6 +21,7 @@ use tokio_util::sync::PollSemaphore;
 
 use self::keep_warm::KeepWarm;
 use crate::PeerId;
+use crate::downloads::LongMessage;
 use crate::error::ConnectionError;
 use crate::frame::{Decoder, HEARTBEAT};
 use crate::link::{Fragment, Link};
@@ -132,6 +133,10 @@ pub(crate) fn write_queue<P: PeerId>(link: &Link<P>, max_batch_count: usize) {
 }
 
 impl Connection {
+    pub(crate) fn get_incomplete_message(&self) -> Option<LongMessage> {
+        self.decoder.get_incomplete_message()
+    }
+
     fn advance<P: PeerId>(
         &mut self,
         link: &Arc<Link<P>>,

@@ -1,10 +1,12 @@
 //! The caller's handle for sending, and the list of peers.
 
+mod requests;
+
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use curlew_crypto::PublicKey;
@@ -14,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
+use self::requests::RequestFilter;
 use crate::bulk_writer::{MIN_BULK_QUEUE_BYTES, write_burst};
 use crate::connection::write_queue;
 use crate::events::{Delivery, Events};
@@ -37,6 +40,7 @@ struct Shared<P: PeerId> {
     events: mpsc::UnboundedSender<Delivery<P>>,
     runtime: Handle,
     local_address: Option<SocketAddr>,
+    request_filter: OnceLock<RequestFilter<P>>,
     _listener_task: Option<TaskGuard>,
 }
 
@@ -102,6 +106,7 @@ impl<P: PeerId> Endpoint<P> {
                 events,
                 runtime: Handle::current(),
                 local_address,
+                request_filter: OnceLock::new(),
                 _listener_task: listener_task.map(|task| TaskGuard(task.abort_handle())),
             }
         }));
@@ -151,6 +156,7 @@ impl<P: PeerId> Endpoint<P> {
     /// A queue holds up to 64 MiB and all queues together 512 MiB; a queue below 1 MiB accepts
     /// any message, so slow peers do not affect the others.
     pub fn send(&self, peer: P, message: Bytes) -> Result<(), SendError> {
+        self.admit_message(peer, &message)?;
         self.with_link(peer, |link| link.send(message))?
     }
 
@@ -159,6 +165,9 @@ impl<P: PeerId> Endpoint<P> {
     pub fn send_all(&self, messages: impl IntoIterator<Item = (P, Bytes)>) {
         let mut links = Vec::new();
         for (peer, message) in messages {
+            if self.admit_message(peer, &message).is_err() {
+                continue;
+            }
             let _ =
                 self.with_link(peer, |it| links.extend(it.enqueue(message).then(|| it.clone())));
         }

@@ -22,6 +22,9 @@ pub enum SendError {
         /// The size of the peer's queue.
         queued_bytes: usize,
     },
+    /// The message repeats a request whose reply is arriving from a peer.
+    #[error("the reply to an equal request is arriving")]
+    ReplyInProgress,
     /// The message is longer than [`MAX_FRAME_BYTES`].
     #[error("message has {length} bytes, the limit is {MAX_FRAME_BYTES}")]
     TooLarge {

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 
 use crate::MAX_FRAME_BYTES;
+use crate::downloads::LongMessage;
 use crate::error::ConnectionError;
 
 pub(crate) type Header = [u8; 4];
@@ -39,6 +40,10 @@ impl Decoder {
     /// Whether the incomplete frame has reached [`LONG_FRAME_BYTES`].
     pub(crate) fn has_long_frame(&self) -> bool {
         self.body.len() >= LONG_FRAME_BYTES
+    }
+
+    pub(crate) fn get_incomplete_message(&self) -> Option<LongMessage> {
+        LongMessage::new(&self.body, u32::from_be_bytes(self.header) as usize)
     }
 
     /// Appends the messages that `input` completes to `messages`. Returns whether `input` held

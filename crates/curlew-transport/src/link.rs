@@ -11,6 +11,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::Instant;
 
 use crate::connection::Connection;
+use crate::downloads::LongMessage;
 use crate::error::ConnectionError;
 use crate::events::Delivery;
 use crate::frame::{Header, encode_header};
@@ -31,6 +32,8 @@ const DELAYED_WINDOW_BYTES: usize = 64 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// An empty send queue keeps at most this many slots.
 const IDLE_QUEUE_CAPACITY: usize = 64;
+
+const MAX_COMPLETED_MESSAGE_COUNT: usize = 16;
 
 /// A frame or a part of one; only the first part has the header.
 pub(crate) struct Fragment {
@@ -69,6 +72,8 @@ struct State {
     /// The latest session that the listener has accepted, until the task takes it.
     accepted_session: Option<Box<Session>>,
     task_waker: Option<Waker>,
+    /// The latest long messages that have arrived whole.
+    completed_messages: VecDeque<LongMessage>,
 }
 
 impl State {
@@ -300,10 +305,22 @@ impl<P: PeerId> Link<P> {
         let mut state = self.state.lock();
         self.metrics.received_messages.inc_by(messages.len() as u64);
         for message in messages.drain(..) {
+            if let Some(long_message) = LongMessage::new(&message, message.len()) {
+                state.completed_messages.truncate(MAX_COMPLETED_MESSAGE_COUNT - 1);
+                state.completed_messages.push_front(long_message);
+            }
             if state.status == Status::Connected {
                 self.emit_event(&mut state, Event::Message(self.peer.id, message));
             }
         }
+    }
+
+    pub(crate) fn take_completed_messages(&self) -> VecDeque<LongMessage> {
+        std::mem::take(&mut self.state.lock().completed_messages)
+    }
+
+    pub(crate) fn get_incomplete_message(&self) -> Option<LongMessage> {
+        self.connection.lock().as_ref()?.get_incomplete_message()
     }
 
     fn emit_event(self: &Arc<Self>, state: &mut State, event: Event<P>) {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
+use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy, PolicyStore};
 use curlew_indexer::IndexWriter;
 use curlew_indexer::activity::Activity;
 use curlew_indexer::index::Index;
@@ -154,5 +154,12 @@ impl LedgerView {
     fn verify_cursor(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
         let is_equal = self.index_writer.cursor.beacon == Some(block.beacon());
         if is_equal { Ok(()) } else { Err(GatewayError::ForeignIndex { height: self.height() }) }
+    }
+}
+
+impl crate::Gateway {
+    /// Makes the gateway download only the policies that `store` lacks, and add them to it.
+    pub fn set_policy_store(&mut self, store: Box<dyn PolicyStore>) {
+        self.ledger.follower.set_policy_store(store);
     }
 }

@@ -27,10 +27,13 @@ use crate::directory_history::DirectoryHistory;
 use crate::links::{relay_frame, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
+use crate::policy_store::PolicyDirectory;
 use crate::process::{Clock, Identity, configure_event_loop, wait_for_shutdown};
 
 /// The most transport events handled before the auditor sends what is due.
 const MAX_EVENTS_PER_ROUND: usize = 64;
+/// A restart can replay blocks from before the latest policy.
+const RETAINED_POLICY_COUNT: u64 = 2;
 
 /// Runs an auditor.
 pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
@@ -53,6 +56,8 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();
     let mut auditor = Auditor::new(network, id, keystore, recovery.open_items)?;
+    let policies = config.node.data_directory.join("policies");
+    auditor.set_policy_store(Box::new(PolicyDirectory::new(policies, RETAINED_POLICY_COUNT)));
     let nonce = Secret::generate().expose().first_chunk().copied().map(u64::from_le_bytes);
     let nonce = nonce.expect("a secret is longer than a nonce");
     auditor.start_disk_check(store.counter(), origin, nonce);

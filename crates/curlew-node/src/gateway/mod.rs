@@ -68,6 +68,7 @@ use crate::config::{ConfigFile, GatewayConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::Monitor;
+use crate::policy_store::PolicyDirectory;
 use crate::process::{Identity, configure_event_loop, wait_for_shutdown};
 
 /// The most threads for proofs, large requests and index reads. They start on demand.
@@ -143,6 +144,8 @@ async fn serve_gateway(
                 void_if_failed: config.void_if_failed,
                 voidable: config.voidable,
             });
+    let policies = PolicyDirectory::new(config.node.data_directory.join("policies"), u64::MAX);
+    gateway.set_policy_store(Box::new(policies.clone()));
     if let Some(rate) = config.uplink_megabits_per_second {
         gateway.set_uplink_rate(rate.get());
     }
@@ -187,7 +190,7 @@ async fn serve_gateway(
         segments: history::Segments::new(driver.ledger.clone(), node_index),
         member,
         overview_caches: Default::default(),
-        policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
+        policies: Arc::new(PolicyArchive::new(policies)),
         commitments: Arc::default(),
         backfill: Arc::default(),
         lookups,

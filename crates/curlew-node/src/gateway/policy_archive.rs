@@ -4,25 +4,20 @@
 //! download, so no request shows when a received payment was ordered.
 
 use std::collections::VecDeque;
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_disk::write_durably;
 use curlew_http::BackendError;
-use curlew_messages::block::PolicyId;
-use curlew_messages::codec::Stored;
 use curlew_proof::CompiledPolicy;
 use curlew_rules::Policy;
 use curlew_timers::Backoff;
-use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
 use super::advices::ADVICE_TIMEOUT;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
+use crate::policy_store::{ArchivedPolicy, PolicyDirectory};
 use crate::process::POLICY_SCRUB_INTERVAL;
 
 /// Around a change of the policy, advices alternate between two versions.
@@ -30,33 +25,14 @@ const CACHE_CAPACITY: usize = 2;
 /// The delay after the first failed pass. It doubles up to [`POLICY_SCRUB_INTERVAL`].
 const MIN_RETRY_DELAY_MS: u64 = 1000;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct ArchivedPolicy {
-    pub(super) id: PolicyId,
-    pub(super) content: Bytes,
-}
-
-impl Stored<'_> for ArchivedPolicy {
-    const FORMAT_VERSION: u8 = 1;
-}
-
-impl ArchivedPolicy {
-    /// Returns the policy if `content` has the digest in `id`.
-    pub(super) fn decode_policy(&self) -> Option<Policy> {
-        Policy::decode(&self.content).ok().filter(|policy| policy.digest() == self.id.digest)
-    }
-}
-
 pub(super) struct PolicyArchive {
-    directory: PathBuf,
+    directory: PolicyDirectory,
     cache: Mutex<VecDeque<(u64, Arc<CompiledPolicy>)>>,
-    /// Changes after a file is written.
-    writes: watch::Sender<()>,
 }
 
 impl PolicyArchive {
-    pub(super) fn new(directory: PathBuf) -> Self {
-        Self { directory, cache: Mutex::default(), writes: watch::Sender::new(()) }
+    pub(super) fn new(directory: PolicyDirectory) -> Self {
+        Self { directory, cache: Mutex::default() }
     }
 
     /// Returns policy `version` from memory or from its file, waiting for a download in progress.
@@ -64,7 +40,8 @@ impl PolicyArchive {
         &self,
         version: u64,
     ) -> Result<Arc<CompiledPolicy>, BackendError> {
-        let (mut writes, deadline) = (self.writes.subscribe(), Instant::now() + ADVICE_TIMEOUT);
+        let (mut writes, deadline) =
+            (self.directory.writes.subscribe(), Instant::now() + ADVICE_TIMEOUT);
         loop {
             if let Some(policy) = self.compile_policy(version).await? {
                 return Ok(policy);
@@ -86,24 +63,20 @@ impl PolicyArchive {
         if let Some((_, policy)) = cache.iter().find(|(cached, _)| *cached == version) {
             return Ok(Some(policy.clone()));
         }
-        let path = self.get_path(version);
+        let directory = self.directory.clone();
         let compile = |policy| Arc::new(CompiledPolicy::new(Arc::new(policy)));
-        let policy = run_blocking(move || Ok(read_policy(&path, version).map(compile))).await?;
+        let policy =
+            run_blocking(move || Ok(read_policy(&directory, version).map(compile))).await?;
         Ok(policy.inspect(|policy| {
             cache.push_front((version, policy.clone()));
             cache.truncate(CACHE_CAPACITY);
         }))
     }
-
-    fn get_path(&self, version: u64) -> PathBuf {
-        self.directory.join(version.to_string())
-    }
 }
 
 /// Returns `None` if the file is missing, unreadable or corrupt.
-fn read_policy(path: &Path, version: u64) -> Option<Policy> {
-    let archived = ArchivedPolicy::from_stored(&fs::read(path).ok()?).ok()?;
-    archived.decode_policy().filter(|_| archived.id.version == version)
+fn read_policy(directory: &PolicyDirectory, version: u64) -> Option<Policy> {
+    directory.read_file(version)?.decode_policy()
 }
 
 /// Keeps the archive complete until the gateway stops.
@@ -140,8 +113,8 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
 
 /// Downloads policy `version`, unless its file is intact or no transaction can have it.
 async fn archive_policy(backend: &Backend, version: u64) -> Result<(), BackendError> {
-    let path = backend.policies.get_path(version);
-    if run_blocking(move || Ok(read_policy(&path, version).is_some())).await? {
+    let directory = backend.policies.directory.clone();
+    if run_blocking(move || Ok(read_policy(&directory, version).is_some())).await? {
         return Ok(());
     }
     let id = backend.read_index(move |index| index.find_policy(version)).await?;
@@ -152,8 +125,6 @@ async fn archive_policy(backend: &Backend, version: u64) -> Result<(), BackendEr
     };
     let archived = (backend.ledger.fetch_policy(id.version, verify).await)
         .ok_or_else(|| create_unavailable_error("no ledger node supplied the policy"))?;
-    let path = backend.policies.get_path(version);
-    run_blocking(move || write_durably(&path, &archived.to_stored())).await?;
-    backend.policies.writes.send_replace(());
-    Ok(())
+    let directory = backend.policies.directory.clone();
+    run_blocking(move || directory.write_file(&archived)).await
 }
