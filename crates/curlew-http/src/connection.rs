@@ -227,6 +227,8 @@ fn configure_protocols() -> Builder<TokioExecutor> {
         .keep_alive_interval(PING_INTERVAL)
         .max_header_list_size(MAX_HEAD_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        // A client may cancel all its requests while the process is paused.
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     builder

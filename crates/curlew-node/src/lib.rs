@@ -23,3 +23,4 @@ pub use curlew_consensus::derive_consensus_key;
 pub use data_directory::DataDirectory;
 pub use gateway::{AcceptedAdvice, restore_advices, run_gateway};
 pub use ledger::run_ledger;
+pub use monitoring::serve_startup_probes;

@@ -1,20 +1,27 @@
 //! Readiness and Prometheus metrics, read from a snapshot so that a scrape never waits for a node.
 
-use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::{fmt, io};
 
 use curlew_follower::stages::{LatencyHistogram, StageTimes};
 use curlew_http::{Server, serve_monitoring};
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
+
+use crate::config::NodeConfig;
 
 const REFRESH_INTERVAL_MS: u64 = 100;
+
+/// The thread of [`serve_startup_probes`], which ends when the sender is dropped.
+static STARTUP_MONITOR: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>> = Mutex::new(None);
 
 type Encoder = Arc<dyn Fn() -> String + Send + Sync>;
 
@@ -166,6 +173,25 @@ impl Collector for StatusCollector {
     }
 }
 
+/// Serves the monitoring address as not ready until the node of this process does. Before that, a node can wait
+/// for its admission, an upgrade or its disk.
+pub fn serve_startup_probes(config: &NodeConfig) -> io::Result<()> {
+    let (address, (sender, end)) = (config.monitoring_address, oneshot::channel());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let serve = async move {
+        // The node reports an occupied address itself, after any error that explains it.
+        let _monitor = Monitor::listen(address, Registry::default(), encode_end).await;
+        let _ = end.await;
+    };
+    let thread = std::thread::Builder::new().spawn(move || runtime.block_on(serve))?;
+    *STARTUP_MONITOR.lock() = Some((sender, thread));
+    Ok(())
+}
+
+fn encode_end() -> String {
+    "# EOF\n".to_owned()
+}
+
 /// Serves `/health`, `/ready` and `/metrics` until it is dropped.
 pub(crate) struct Monitor {
     status: watch::Sender<NodeStatus>,
@@ -177,11 +203,23 @@ pub(crate) struct Monitor {
 impl Monitor {
     /// Serves the metrics of `registry` and of the node's status on `address`.
     pub(crate) async fn start(address: SocketAddr, registry: Registry) -> anyhow::Result<Self> {
-        Self::start_with(address, registry, || "# EOF\n".to_owned()).await
+        Self::start_with(address, registry, encode_end).await
     }
 
     /// Like [`Self::start`], followed by the complete exposition that `encode_remainder` returns.
     pub(crate) async fn start_with(
+        address: SocketAddr,
+        registry: Registry,
+        encode_remainder: impl Fn() -> String + Send + Sync + 'static,
+    ) -> anyhow::Result<Self> {
+        if let Some((sender, thread)) = STARTUP_MONITOR.lock().take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+        Self::listen(address, registry, encode_remainder).await
+    }
+
+    async fn listen(
         address: SocketAddr,
         mut registry: Registry,
         encode_remainder: impl Fn() -> String + Send + Sync + 'static,

@@ -1,14 +1,20 @@
 //! The setup of the current process, as a node or as a command.
 
-use std::io::{self, IsTerminal};
+mod log_queue;
+
+use std::backtrace::Backtrace;
+use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 
-use curlew_node::config::ConfigFile;
+use curlew_node::config::{AuditorConfig, ConfigFile, LedgerConfig};
+use curlew_node::serve_startup_probes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::MakeWriter;
 
+use self::log_queue::LogQueue;
 use crate::deployment::Role;
 
 /// Libraries log routine events at the `info` level.
@@ -16,7 +22,24 @@ const DEFAULT_LOG_FILTER: &str = "warn,curlew=info";
 
 /// Runs the node of `config_file` until SIGTERM or SIGINT.
 pub fn run_node(role: Role, config_file: &Path) -> anyhow::Result<()> {
-    initialize_logging(DEFAULT_LOG_FILTER);
+    let mut log = LogQueue::start(io::stderr())?;
+    let (line_log, panic_log) = (log.clone(), log.clone());
+    initialize_subscriber(DEFAULT_LOG_FILTER, move || line_log.clone());
+    std::panic::set_hook(Box::new(move |panic| {
+        let (mut log, thread) = (panic_log.clone(), std::thread::current());
+        let name = thread.name().unwrap_or_default();
+        let report = format!("thread '{name}' {panic}\n{}\n", Backtrace::capture());
+        let _ = log.write_all(report.as_bytes()).and_then(|()| log.flush());
+    }));
+    let result = run_role(role, config_file);
+    if log.flush().is_err() && result.is_err() {
+        // Printing the error would block.
+        std::process::exit(1);
+    }
+    result
+}
+
+fn run_role(role: Role, config_file: &Path) -> anyhow::Result<()> {
     // Log rotation and certificate renewal send SIGHUP. The handler outlives the runtime.
     let ignore_hangups = async { signal(SignalKind::hangup()).map(drop) };
     Builder::new_current_thread().enable_io().build()?.block_on(ignore_hangups)?;
@@ -26,8 +49,16 @@ pub fn run_node(role: Role, config_file: &Path) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot exclude memory from core dumps");
     }
     match role {
-        Role::Ledger => curlew_node::run_ledger(ConfigFile::load(config_file)?),
-        Role::Auditor => curlew_node::run_auditor(ConfigFile::load(config_file)?),
+        Role::Ledger => {
+            let config = LedgerConfig::load(config_file)?;
+            serve_startup_probes(&config.node)?;
+            curlew_node::run_ledger(config)
+        }
+        Role::Auditor => {
+            let config = AuditorConfig::load(config_file)?;
+            serve_startup_probes(&config.node)?;
+            curlew_node::run_auditor(config)
+        }
         Role::Gateway => curlew_node::run_gateway(config_file),
     }
 }
@@ -42,8 +73,15 @@ pub fn raise_open_file_limit() {
 /// Logs to stderr what `CURLEW_LOG`, or else `default_filter`, selects. `CURLEW_LOG_FORMAT=json` gives
 /// one JSON object a line.
 pub fn initialize_logging(default_filter: &str) {
+    initialize_subscriber(default_filter, io::stderr);
+}
+
+fn initialize_subscriber(
+    default_filter: &str,
+    writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+) {
     let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| default_filter.into());
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // The subscriber would report a failed write with `eprintln!`.
     let builder = builder.log_internal_errors(false);
     if std::env::var_os("CURLEW_LOG_FORMAT").is_some_and(|it| it.eq_ignore_ascii_case("json")) {

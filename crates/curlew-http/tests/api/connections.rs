@@ -167,3 +167,45 @@ async fn client_names_the_remedy_for_a_certificate_of_a_ca() {
     let error = Client::new(&fixture.client_config).unwrap().get_metrics().await.unwrap_err();
     assert!(error.to_string().contains("CA:FALSE"), "{error}");
 }
+
+#[tokio::test]
+async fn cancelled_requests_leave_their_connection_open() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GOAWAY: u8 = 7;
+    const LAST_STREAM_ID: u32 = 201;
+    let encode_frame = |kind, flags, stream_id: u32, payload: &[u8]| {
+        [&[0, 0, payload.len() as u8, kind, flags], &stream_id.to_be_bytes()[..], payload].concat()
+    };
+    // `GET`, `http` and the path in HPACK, with END_STREAM and END_HEADERS.
+    let encode_request =
+        |stream_id| encode_frame(HEADERS, 5, stream_id, b"\x82\x86\x04\x07/health");
+    let mut frames =
+        vec![b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), encode_frame(SETTINGS, 0, 0, &[])];
+    for stream_id in (1..LAST_STREAM_ID).step_by(2) {
+        frames.extend([
+            encode_request(stream_id),
+            encode_frame(RST_STREAM, 0, stream_id, &[0, 0, 0, 8]),
+        ]);
+    }
+    frames.push(encode_request(LAST_STREAM_ID));
+
+    let address = ([127, 0, 0, 1], 0).into();
+    let server = curlew_http::serve_monitoring(address, || Ok(()), String::new).await.unwrap();
+    let mut stream = tokio::net::TcpStream::connect(server.get_local_address()).await.unwrap();
+    stream.write_all(&frames.concat()).await.unwrap();
+    loop {
+        let [length @ .., kind] = stream.read_u32().await.unwrap().to_be_bytes();
+        let (_flags, stream_id) =
+            (stream.read_u8().await.unwrap(), stream.read_u32().await.unwrap());
+        assert_ne!(kind, GOAWAY);
+        if (kind, stream_id) == (HEADERS, LAST_STREAM_ID) {
+            break;
+        }
+        let length = u32::from_be_bytes([0, length[0], length[1], length[2]]);
+        stream.read_exact(&mut vec![0; length as usize]).await.unwrap();
+    }
+}

@@ -67,7 +67,7 @@ use crate::behaviour::Hooks;
 use crate::config::{ConfigFile, GatewayConfig, Role};
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
-use crate::monitoring::Monitor;
+use crate::monitoring::{Monitor, serve_startup_probes};
 use crate::policy_store::PolicyDirectory;
 use crate::process::{Identity, configure_event_loop, wait_for_shutdown};
 
@@ -81,6 +81,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub fn run_gateway(config_file: &Path) -> anyhow::Result<()> {
     let config = GatewayConfig::load(config_file)?;
     let api_settings = ApiSettings::new(config_file, &config)?;
+    serve_startup_probes(&config.node)?;
     let Some((identity, member)) = load_identity(&config)? else { return Ok(()) };
     let keys = open_member_keys(&identity, member, &config)?;
     identity.claim_data_directory(&config.node)?;

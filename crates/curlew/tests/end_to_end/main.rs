@@ -50,6 +50,7 @@ mod refusals;
 mod repeated_files;
 mod replicas;
 mod request_traffic;
+mod resource_limits;
 mod returns;
 mod roster_waits;
 mod screening;
