@@ -147,7 +147,7 @@ pub enum BackendError {
         index: usize,
     },
     /// The gateway has no capacity for the request (429).
-    #[error("too many payments are pending")]
+    #[error("too many payments or requests are pending")]
     Overloaded,
     /// The gateway is not ready, or the nodes that it needs are unreachable (503).
     #[error("{0}")]

@@ -14,6 +14,11 @@ use crate::Limits;
 use crate::error::ApiError;
 use crate::quota::Quota;
 
+/// The highest result of [`estimate_parsed_bytes`] for one body.
+const MAX_PARSED_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// A body counts with its length, or with that result divided by this if that is more.
+const PARSED_BYTES_PER_UNIT: usize = 4;
+
 type ReservedBytes = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(crate) struct BodyReader {
@@ -52,7 +57,13 @@ impl BodyReader {
             let detail = format!("expected `Content-Type: {JSON}`");
             return Err(ApiError::new(ProblemKind::UnsupportedMediaType, detail));
         }
-        let (bytes, _permit) = self.read_frames(request.into_body()).await?;
+        let (bytes, mut _permit) = self.read_frames(request.into_body()).await?;
+        let parsed_bytes = estimate_parsed_bytes(&bytes);
+        if parsed_bytes > MAX_PARSED_BYTES {
+            let detail = "the body has too many JSON values, expected fewer or smaller items";
+            return Err(ApiError::new(ProblemKind::TooLarge, detail));
+        }
+        self.memory.grow_reservation(&mut _permit, parsed_bytes / PARSED_BYTES_PER_UNIT)?;
         let text = String::from_utf8(bytes).map_err(|error| {
             ApiError::new(ProblemKind::MalformedRequest, format!("the body is not UTF-8: {error}"))
         })?;
@@ -80,9 +91,10 @@ impl BodyReader {
     }
 
     async fn read_frames(&self, mut body: Body) -> Result<ReservedBytes, ApiError> {
-        let mut reserved_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut permit = self.reserve_memory(0, reserved_length)?;
-        let mut bytes = Vec::with_capacity(reserved_length);
+        let expected_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let mut permit = self.memory.reserve_units(0)?;
+        self.reserve_memory(&mut permit, expected_length)?;
+        let mut bytes = Vec::with_capacity(expected_length);
         let create_timeout_error = |_| {
             let detail = format!("no byte of the body has arrived for {:?}", self.timeout);
             ApiError::new(ProblemKind::RequestTimeout, detail)
@@ -94,11 +106,7 @@ impl BodyReader {
                 ApiError::new(ProblemKind::MalformedRequest, format!("unreadable body: {error}"))
             })?;
             let chunk = frame.into_data().unwrap_or_default();
-            let length = bytes.len() + chunk.len();
-            if length > reserved_length {
-                permit.merge(self.reserve_memory(reserved_length, length)?);
-                reserved_length = length;
-            }
+            self.reserve_memory(&mut permit, bytes.len() + chunk.len())?;
             bytes.extend_from_slice(&chunk);
         }
         Ok((bytes, permit))
@@ -106,15 +114,35 @@ impl BodyReader {
 
     fn reserve_memory(
         &self,
-        old_length: usize,
-        new_length: usize,
-    ) -> Result<OwnedSemaphorePermit, ApiError> {
-        if new_length > MAX_BODY_BYTES {
+        permit: &mut OwnedSemaphorePermit,
+        length: usize,
+    ) -> Result<(), ApiError> {
+        if length > MAX_BODY_BYTES {
             let detail = format!("the body exceeds {MAX_BODY_BYTES} bytes");
             return Err(ApiError::new(ProblemKind::TooLarge, detail));
         }
-        self.memory.reserve_units((new_length - old_length) as u32)
+        self.memory.grow_reservation(permit, length)
     }
+}
+
+impl PaymentBody {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Json(body) => body.text.len(),
+            Self::Xml(body) => body.bytes.len(),
+        }
+    }
+}
+
+/// Estimates the memory of the values of `json`, without their text. An empty string takes 8 times its 3 bytes,
+/// and an object in a certificate up to 80 times its own.
+fn estimate_parsed_bytes(json: &[u8]) -> usize {
+    let get_cost = |byte: &u8| {
+        32 * u32::from(*byte == b',')
+            + 128 * u32::from(*byte == b'[')
+            + 640 * u32::from(*byte == b'{')
+    };
+    json.chunks(1 << 16).map(|chunk| chunk.iter().map(get_cost).sum::<u32>() as usize).sum()
 }
 
 fn parse_charset(request: &Request) -> Result<Option<String>, ApiError> {

@@ -61,6 +61,8 @@ pub struct Limits {
     pub verdict_stream_count: usize,
     /// The most bytes in all request bodies that are being read or parsed. Further bodies get 429.
     pub buffered_body_bytes: usize,
+    /// The most bytes in all large responses that are being built or sent. Further ones get 429.
+    pub buffered_response_bytes: usize,
     /// The longest silence within a request body, after which it gets 408.
     pub body_timeout: Duration,
     /// The time within which the backend must return from a call, or the request gets 503.
@@ -76,6 +78,7 @@ impl Default for Limits {
             request_count: 65_536,
             verdict_stream_count: 256,
             buffered_body_bytes: 256 << 20,
+            buffered_response_bytes: 256 << 20,
             body_timeout: Duration::from_secs(60),
             backend_timeout: Duration::from_secs(30),
             authentication_timeout: Duration::from_secs(30),

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use curlew_api::ProblemKind;
 
@@ -14,12 +15,16 @@ use crate::connection::{DrainSignal, Endpoint};
 use crate::credentials::{SharedCredentials, get_bearer_token};
 use crate::error::ApiError;
 use crate::overload::RetrySchedule;
-use crate::quota::{Quota, attach_permit};
+use crate::quota::{Quota, attach_permit, reserve_response_memory};
 use crate::revocation::ConnectionTrust;
 use crate::{
     ApiConfig, BackendError, GatewayBackend, HttpMetrics, Server, ServerError, monitoring, openapi,
     routes, web_page,
 };
+
+/// The `POST` requests that change nothing.
+const READING_PATHS: [&str; 4] =
+    ["/v1/payments/check", "/v1/payments/lookup", "/v1/statements/check", "/v1/advice"];
 
 /// Starts the gateway API and its web page, and returns once they listen.
 ///
@@ -43,6 +48,7 @@ pub async fn serve<B: GatewayBackend>(
         body_reader: BodyReader::new(&limits),
         retry_schedule: RetrySchedule::default(),
         requests: Quota::new("requests", limits.request_count),
+        response_memory: Quota::new("bytes of responses", limits.buffered_response_bytes),
         verdict_streams: Quota::new("verdict streams", limits.verdict_stream_count),
     });
     let check_readiness = move || backend.get_policy().map(drop).map_err(|error| error.to_string());
@@ -89,6 +95,7 @@ pub(crate) struct Gateway<B> {
     pub body_reader: BodyReader,
     pub retry_schedule: RetrySchedule,
     pub verdict_streams: Quota,
+    pub response_memory: Quota,
     pub credentials: SharedCredentials,
     /// The bound address of [`ApiConfig::web_listen_address`].
     pub web_address: OnceLock<SocketAddr>,
@@ -131,5 +138,14 @@ async fn admit_request<B: GatewayBackend>(
         trust.add_token(&revocation);
     }
     let permit = gateway.requests.reserve_units(1)?;
-    Ok(attach_permit(revocation.guard_response(next.run(request)).await?, permit))
+    let has_effect =
+        request.method() == Method::POST && !READING_PATHS.contains(&request.uri().path());
+    let respond = async {
+        let response = next.run(request).await;
+        if has_effect {
+            return response;
+        }
+        reserve_response_memory(&gateway.response_memory, response).await.into_response()
+    };
+    Ok(attach_permit(revocation.guard_response(respond).await?, permit))
 }

@@ -29,6 +29,7 @@ mod tls;
 mod viewer_token;
 mod web_page;
 mod wire;
+mod work;
 
 pub use backend::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, PresentedAdvice,
@@ -46,3 +47,4 @@ pub use monitoring::serve_monitoring;
 pub use submission::Submission;
 pub use tls::{check_tls_identity, generate_tls_identity};
 pub use viewer_token::ViewerSettings;
+pub use work::{MAX_REQUEST_THREAD_COUNT, RequestWork};

@@ -112,6 +112,8 @@ fn describe_error(error: &serde_json::Error, path: &serde_path_to_error::Path) -
         // The text before this quotes the value, which can be an amount or a party.
         reason = message.rfind("expected ").map_or("invalid value", |start| &message[start..]);
     }
+    // Both can quote an unknown field's name.
+    let (field, reason) = (field.map(truncate_text), truncate_text(reason));
     let detail = match field {
         Some(field) => format!("{field}: {reason}"),
         None => format!("invalid JSON body: {reason}"),
@@ -122,6 +124,24 @@ fn describe_error(error: &serde_json::Error, path: &serde_path_to_error::Path) -
     };
     let field = field.map(str::to_owned);
     Problem { index, field, ..Problem::new(ProblemKind::MalformedRequest, detail) }
+}
+
+fn truncate_text(text: &str) -> &str {
+    const MAX_BYTES: usize = 1024;
+    &text[..text.floor_char_boundary(MAX_BYTES)]
+}
+
+/// Returns each of `results` with its first part, and the second parts of the valid ones.
+pub(crate) fn split_results<First, Second>(
+    results: Vec<Result<(First, Second), ApiError>>,
+) -> (Vec<Result<First, ApiError>>, Vec<Second>) {
+    let mut second_parts = Vec::new();
+    let split_pair = |result: Result<_, _>| {
+        let (first, second) = result?;
+        second_parts.push(second);
+        Ok(first)
+    };
+    (results.into_iter().map(split_pair).collect(), second_parts)
 }
 
 /// An array of which only the first [`MAX_PAYMENT_COUNT`] rows are kept.

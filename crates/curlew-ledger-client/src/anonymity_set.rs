@@ -23,8 +23,9 @@ use crate::LedgerClient;
 use crate::segments::BlobWeighter;
 
 const CACHE_BYTES: u64 = 64 << 20;
-/// Well below the requests that a ledger node takes from one member at once.
+/// The requests of all lanes are as many as a ledger node takes from one process at once.
 const REQUEST_CONCURRENCY: usize = 8;
+const LANE_COUNT: usize = 4;
 /// After this long, the next ledger node gets the remaining requests, so that a slow one cannot set the pace.
 const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -100,20 +101,21 @@ fn has_part(frame: &[u8]) -> bool {
     }
 }
 
-/// Fetches one anonymity set at a time, and caches the unverified replies.
+/// Fetches one anonymity set at a time in each of several lanes, and caches the unverified replies.
 pub struct SetFetcher {
     client: Arc<LedgerClient>,
     /// By the digest of the request.
     cache: Cache<Digest, Bytes, BlobWeighter>,
-    /// Selects the ledger node. It advances when that node fails.
-    node_index: Mutex<usize>,
+    /// Selects the ledger node of each lane. It advances when that node fails.
+    node_indices: [Mutex<usize>; LANE_COUNT],
 }
 
 impl SetFetcher {
-    /// Creates a fetcher that first asks the ledger node `node_index`, modulo their number.
+    /// Creates a fetcher that first asks the ledger nodes from `node_index` on, modulo their number.
     pub fn new(client: Arc<LedgerClient>, node_index: usize) -> Self {
         let cache = Cache::with_weighter(1 << 13, CACHE_BYTES, BlobWeighter);
-        Self { client, cache, node_index: Mutex::new(node_index) }
+        let node_indices = std::array::from_fn(|lane| Mutex::new(node_index + lane));
+        Self { client, cache, node_indices }
     }
 
     /// Fetches the replies to all `requests`, until `verify` accepts those that cover `position`.
@@ -143,7 +145,9 @@ impl SetFetcher {
         let keys = Vec::from_iter(requests.iter().map(hash_request));
         let nodes =
             Vec::from_iter(self.client.get_network().firms().map(NodeId::Ledger).enumerate());
-        let mut node_index = self.node_index.lock().await;
+        // Calls for one set share a lane, so the later ones find its parts in the cache.
+        let lane = keys.first().map_or(0, |key| usize::from(key.0[0]) % LANE_COUNT);
+        let mut node_index = self.node_indices[lane].lock().await;
         let mut frames = BTreeMap::from_iter(
             keys.iter().enumerate().filter_map(|(index, key)| Some((index, self.cache.get(key)?))),
         );

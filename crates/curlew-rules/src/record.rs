@@ -18,6 +18,10 @@ pub const MAX_PAYMENT_ID_LENGTH: usize = 128;
 /// The most characters in an identifier or name of a payment.
 pub const MAX_PARTY_LENGTH: usize = 512;
 
+/// The most values in the lists of a payment, and the most bytes in them. They bound the work for one payment.
+const MAX_LIST_VALUE_COUNT: usize = 4096;
+const MAX_LIST_BYTES: usize = 64 << 10;
+
 /// A payment as a member writes it. Every party that it names is screened.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -148,6 +152,11 @@ pub enum PaymentFault {
         "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names, or fewer if they have both digits and punctuation"
     )]
     TooManyParties,
+    /// The lists of the payment are too long to screen.
+    #[error(
+        "the payment's lists of parties and addresses have over {MAX_LIST_VALUE_COUNT} values or {MAX_LIST_BYTES} bytes"
+    )]
+    ListsTooLong,
     /// The parties do not fit in the size class of the member's payments.
     #[error(
         "the payment's parties need size class {required}, expected at most the member's {actual}; set size_class = {required} in the gateway's configuration, which pads all of the member's payments, or set allow_larger_size_class on this payment (curlew submit --allow-larger-size-class), which shows everyone its class and can reveal its receiver",
@@ -249,6 +258,7 @@ impl PaymentRecord {
             .map_err(|error| PaymentError::new("amount", error))?;
         let settlement_date = (self.settlement_date.parse::<SettlementDate>())
             .map_err(|error| PaymentError::new("settlement_date", error))?;
+        self.check_list_sizes()?;
         let mut screening_keys = self.derive_screening_keys()?;
         if let Some(original_id) = &self.original_payment_id {
             check_payment_id(original_id)
@@ -256,6 +266,25 @@ impl PaymentRecord {
             screening_keys.bind_original_id(original_id);
         }
         Ok(ValidatedFields { amount, currency, settlement_date, screening_keys })
+    }
+
+    fn check_list_sizes(&self) -> Result<(), PaymentError> {
+        let (mut value_count, mut byte_count) = (0, 0);
+        for (field, values) in [
+            ("other_identifiers", &self.other_identifiers),
+            ("other_names", &self.other_names),
+            ("address_lines", &self.address_lines),
+            ("address_words", &self.address_words),
+            ("other_address_lines", &self.other_address_lines),
+        ] {
+            value_count += values.len();
+            // A longer value has an error of its own.
+            byte_count += values.iter().map(|it| it.len().min(4 * MAX_PARTY_LENGTH)).sum::<usize>();
+            if value_count > MAX_LIST_VALUE_COUNT || byte_count > MAX_LIST_BYTES {
+                return Err(PaymentError::new(field, PaymentFault::ListsTooLong));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the field, kind and text of every party field that is present, in key order.

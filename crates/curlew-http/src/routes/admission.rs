@@ -13,7 +13,9 @@ use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::messages::{Transaction, parse_messages};
 use crate::parsing::{MalformedPayment, RecordList, parse_payments};
-use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
+use crate::{
+    ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, RequestWork, Submission,
+};
 
 /// A larger body takes over half a millisecond to validate, which would delay the event loop. See journal/serial-work.md.
 const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
@@ -176,49 +178,32 @@ async fn prepare_items<B: GatewayBackend>(
     let is_small =
         matches!(&*body, PaymentBody::Json(json) if json.text.len() <= MAX_INLINE_BODY_BYTES);
     let (gateway, encoding) = (gateway.clone(), gateway.backend.get_key_encoding());
-    let prepare = move || {
-        let (config, policy) = (&gateway.config, policy.as_deref());
-        Ok(match &*body {
-            PaymentBody::Json(body) => {
-                let RecordList { records, is_array } = parse_payments(&body.text)?;
-                let records = records.into_iter().map(|item| Ok((item?, Vec::new())));
-                ValidatedItems {
-                    is_array,
-                    ..validate_items(config, policy, encoding, records, query, is_streamed)
-                }
-            }
-            PaymentBody::Xml(body) => {
-                let records = parse_messages(config, body)?.into_iter().map(Ok);
-                validate_items(config, policy, encoding, records, query, is_streamed)
-            }
-        })
-    };
-    if is_small {
-        return prepare();
-    }
-    tokio::task::spawn_blocking(prepare).await.map_err(BackendError::from)?
-}
-
-fn validate_items(
-    config: &ApiConfig,
-    policy: Option<&Policy>,
-    encoding: KeyEncoding,
-    records: impl ExactSizeIterator<Item = Result<Transaction, MalformedPayment>>,
-    query: SubmitQuery,
-    is_streamed: bool,
-) -> ValidatedItems {
-    let payments = Vec::with_capacity(records.len());
-    let mut items = ValidatedItems { payments, is_array: true, ..Default::default() };
-    let validate = |(mut record, former_ids): Transaction| {
-        record.allow_larger_size_class |= query.allow_larger_size_class;
-        let new = NewPayment { former_ids, ..validate_payment(config, policy, encoding, &record)? };
-        let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
-        Ok((new, failed_policy.and_then(|policy| record.classify_match(policy))))
-    };
-    for (index, item) in records.enumerate() {
+    let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
+    let parse = move || parse_transactions(&state.config, &body);
+    let validate = move |item: Result<Transaction, MalformedPayment>| {
         let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.0.payment_id);
-        items.payment_ids.extend((!is_streamed).then(|| payment_id.clone()));
-        match item.map_err(|it| it.error).and_then(validate) {
+        let payment_id = (!is_streamed).then(|| payment_id.clone());
+        let validate_transaction = |(mut record, former_ids): Transaction| {
+            record.allow_larger_size_class |= query.allow_larger_size_class;
+            let policy = policy.as_deref();
+            let new = validate_payment(&gateway.config, policy, encoding, &record)?;
+            let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
+            let class = failed_policy.and_then(|policy| record.classify_match(policy));
+            Ok((NewPayment { former_ids, ..new }, class))
+        };
+        (payment_id, item.map_err(|it| it.error).and_then(validate_transaction))
+    };
+    let RecordList { records, is_array } =
+        if is_small { parse() } else { work.run_step(parse).await? }?;
+    let results = match is_small {
+        true => records.into_iter().map(validate).collect(),
+        false => work.map_items(records, validate).await?,
+    };
+    let payments = Vec::with_capacity(results.len());
+    let mut items = ValidatedItems { payments, is_array, ..Default::default() };
+    for (index, (payment_id, result)) in results.into_iter().enumerate() {
+        items.payment_ids.extend(payment_id);
+        match result {
             Ok((payment, class)) => {
                 items.matches.extend(class.map(|class| (index, class)));
                 items.indices.push(index);
@@ -227,7 +212,24 @@ fn validate_items(
             Err(error) => drop(items.rejections.insert(index, error)),
         }
     }
-    items
+    Ok(items)
+}
+
+fn parse_transactions(
+    config: &ApiConfig,
+    body: &PaymentBody,
+) -> Result<RecordList<Result<Transaction, MalformedPayment>>, ApiError> {
+    Ok(match body {
+        PaymentBody::Json(body) => {
+            let RecordList { records, is_array } = parse_payments(&body.text)?;
+            let records = records.into_iter().map(|item| Ok((item?, Vec::new()))).collect();
+            RecordList { records, is_array }
+        }
+        PaymentBody::Xml(body) => {
+            let records = parse_messages(config, body)?.into_iter().map(Ok).collect();
+            RecordList { records, is_array: true }
+        }
+    })
 }
 
 pub(super) fn validate_payment(

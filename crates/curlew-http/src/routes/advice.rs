@@ -16,11 +16,15 @@ use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::messages::parse_payment_records;
 use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Messages, Payments};
-use crate::parsing::{RecordList, parse_independent_records};
+use crate::parsing::{RecordList, parse_independent_records, split_results};
 use crate::recency::View;
 use crate::{
-    AdviceProof, ApiConfig, BackendError, GatewayBackend, PresentedAdvice, VerifiedAdvice,
+    AdviceProof, ApiConfig, BackendError, GatewayBackend, PresentedAdvice, RequestWork,
+    VerifiedAdvice,
 };
+
+/// The memory of a certificate while its advice is built.
+const CERTIFICATE_BYTES: usize = 32 << 10;
 
 /// Create the advices for sent payments
 ///
@@ -44,8 +48,11 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
         let payment = convert_own_payment(config, &record)?;
         Ok((record, payment))
     };
+    let (work, body) = (RequestWork::for_body(body.count_bytes()), Arc::new(body));
     let (items, payments) =
-        parse_items(&gateway, body, parse_payment_records, |it| it, validate).await?;
+        parse_items(&gateway, work, &body, parse_payment_records, |it| it, validate).await?;
+    let certificate_bytes = if compact { 0 } else { payments.len() * CERTIFICATE_BYTES };
+    let _permit = gateway.response_memory.reserve_with_headroom(certificate_bytes)?;
     let mut proofs =
         gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
     let mut records = items.records;
@@ -92,12 +99,9 @@ async fn remove_unscreened_lines<B: GatewayBackend>(
         return Ok(());
     }
     let state = gateway.clone();
-    let convert_records = move || {
-        let payments = unopened_records.iter().map(|it| convert_own_payment(&state.config, it));
-        payments.collect::<Result<Vec<_>, _>>()
-    };
-    let payments =
-        tokio::task::spawn_blocking(convert_records).await.map_err(BackendError::from)??;
+    let convert_record = move |record| convert_own_payment(&state.config, &record);
+    let payments = RequestWork::default().map_items(unopened_records, convert_record).await?;
+    let payments = payments.into_iter().collect::<Result<_, _>>()?;
     let new_proofs =
         gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
     for (proof, new_proof) in unopened_proofs.into_iter().zip(new_proofs) {
@@ -130,8 +134,10 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
         return Err(problem.with_field("idempotency_key").into());
     }
     let parse = |_: &ApiConfig, body: &JsonBody| parse_independent_records(&body.text, "advice");
+    let (work, body) = (RequestWork::for_body(body.text.len()), Arc::new(body));
     let (items, advices) =
-        parse_items(&gateway, body, parse, |it: &Advice| &it.payment, validate_advice).await?;
+        parse_items(&gateway, work, &body, parse, |it: &Advice| &it.payment, validate_advice)
+            .await?;
     let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
     let view = View::from_mark(results.iter().flatten().any(|it| it.reaudits.incomplete));
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
@@ -213,43 +219,32 @@ fn validate_advice(
 }
 
 /// Parses one item or an array on a blocking thread. Returns each item's context or error, and the
-/// inputs of the valid ones.
+/// inputs of the valid ones. The caller keeps `body`, whose reserved memory stands for theirs.
 async fn parse_items<
     B: GatewayBackend,
-    Body: Send + 'static,
+    Body: Send + Sync + 'static,
     T: Send + 'static,
     Context: Send + 'static,
     Input: Send + 'static,
 >(
     gateway: &Arc<Gateway<B>>,
-    body: Body,
+    mut work: RequestWork,
+    body: &Arc<Body>,
     parse_body: fn(&ApiConfig, &Body) -> ParsedItems<T>,
     get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
-    let state = gateway.clone();
-    let parse = move || (parse_body(&state.config, &body), body);
-    let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(BackendError::from)?;
-    let RecordList { records, is_array } = list?;
+    let (state, body) = (gateway.clone(), body.clone());
+    let RecordList { records, is_array } =
+        work.run_step(move || parse_body(&state.config, &body)).await??;
     let names = Vec::from_iter(
         records.iter().flatten().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
     );
     gateway.wait_for_members(&names).await?;
     let gateway = gateway.clone();
-    let validate_items = move || {
-        // The whole of `body` moves here, so that its memory stays reserved.
-        let (_body, mut inputs) = (body, Vec::new());
-        let split_item = |item: Result<T, ApiError>| {
-            let (context, input) = validate(&gateway.config, item?)?;
-            inputs.push(input);
-            Ok(context)
-        };
-        Ok((
-            RecordList { records: records.into_iter().map(split_item).collect(), is_array },
-            inputs,
-        ))
-    };
-    tokio::task::spawn_blocking(validate_items).await.map_err(BackendError::from)?
+    let validate_item = move |item: Result<T, ApiError>| validate(&gateway.config, item?);
+    let (records, inputs) = split_results(work.map_items(records, validate_item).await?);
+    Ok((RecordList { records, is_array }, inputs))
 }
 
 /// Pairs the valid items among `contexts` with the backend's `results`.

@@ -14,8 +14,8 @@ use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::messages::parse_payment_records;
 use crate::openapi::{Messages, PaymentChecks, Payments};
-use crate::parsing::RecordList;
-use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery};
+use crate::parsing::{RecordList, split_results};
+use crate::{ApiConfig, GatewayBackend, NewPayment, RecencyQuery, RequestWork};
 
 /// Check payments without submitting them
 ///
@@ -58,20 +58,18 @@ async fn check_body<B: GatewayBackend>(
 ) -> Result<(RecordList<Result<PaymentCheck, ApiError>>, Vec<NewPayment>), ApiError> {
     let (version, policy) = gateway.backend.get_policy()?;
     let encoding = gateway.backend.get_key_encoding();
-    let check_all = move || {
-        let RecordList { records, is_array } = parse_payment_records(&gateway.config, &body)?;
-        let mut payments = Vec::with_capacity(records.len());
-        let check = |item: Result<PaymentRecord, ApiError>| {
-            let mut record = item?;
-            record.allow_larger_size_class |= query.allow_larger_size_class;
-            let (check, payment) =
-                check_payment(&gateway.config, version, &policy, encoding, record)?;
-            payments.push(payment);
-            Ok(check)
-        };
-        Ok((RecordList { records: records.into_iter().map(check).collect(), is_array }, payments))
+    let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
+    // The memory of `body` stays reserved until the items are checked.
+    let parse = move || (parse_payment_records(&state.config, &body), body);
+    let (list, _body) = work.run_step(parse).await?;
+    let RecordList { records, is_array } = list?;
+    let check = move |item: Result<PaymentRecord, ApiError>| {
+        let mut record = item?;
+        record.allow_larger_size_class |= query.allow_larger_size_class;
+        check_payment(&gateway.config, version, &policy, encoding, record)
     };
-    tokio::task::spawn_blocking(check_all).await.map_err(BackendError::from)?
+    let (results, payments) = split_results(work.map_items(records, check).await?);
+    Ok((RecordList { records: results, is_array }, payments))
 }
 
 fn check_payment(

@@ -15,7 +15,7 @@ use super::{GatewayState, QueryResult};
 use crate::error::ApiError;
 use crate::openapi::EncodedPolicy;
 use crate::recency::View;
-use crate::{BackendError, GatewayBackend, RecencyQuery};
+use crate::{GatewayBackend, RecencyQuery, RequestWork};
 
 /// Get a summary of the policy in force
 #[utoipa::path(get, path = "/v1/policy", tag = "network",
@@ -39,8 +39,7 @@ pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
 ) -> Result<impl IntoResponse, ApiError> {
     gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
-    let encoding =
-        (tokio::task::spawn_blocking(move || policy.encode()).await).map_err(BackendError::from)?;
+    let encoding = RequestWork::default().run_step(move || policy.encode()).await?;
     Ok(([(POLICY_VERSION_HEADER, version)], encoding))
 }
 

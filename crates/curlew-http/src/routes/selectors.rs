@@ -10,7 +10,7 @@ use super::admission::convert_own_payment;
 use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::parsing::{parse_document, parse_independent_records};
-use crate::{BackendError, GatewayBackend};
+use crate::{GatewayBackend, RequestWork};
 
 /// Reads the items of `request`. A malformed one is an error only of its own.
 pub(super) async fn read_selectors<B>(
@@ -22,12 +22,13 @@ pub(super) async fn read_selectors<B>(
         true => parse_document(item.get()).map(PaymentSelector::Content),
         false => parse_document(item.get()).map(PaymentSelector::Id),
     };
+    let mut work = RequestWork::for_body(body.text.len());
     let parse_body = move || {
         let body = body;
         let items = parse_independent_records(&body.text, "payment_id")?.records;
         Ok(items.into_iter().map(|item| item.and_then(parse_item)).collect())
     };
-    tokio::task::spawn_blocking(parse_body).await.map_err(BackendError::from)?
+    work.run_step(parse_body).await?
 }
 
 /// Returns the result of [`GatewayBackend::compare_payments`] for each of `records`, or why it is invalid.
@@ -38,14 +39,11 @@ pub(super) async fn compare_records<B: GatewayBackend>(
     if records.is_empty() {
         return Ok(Vec::new());
     }
-    let state = gateway.clone();
-    let convert_records = move || {
-        let mut payments = Vec::with_capacity(records.len());
-        let convert = |it| convert_own_payment(&state.config, it).map(|new| payments.push(new));
-        (Vec::from_iter(records.iter().map(convert)), payments)
-    };
-    let (conversions, payments) =
-        tokio::task::spawn_blocking(convert_records).await.map_err(BackendError::from)?;
+    let (state, mut payments) = (gateway.clone(), Vec::new());
+    let convert_record = move |record| convert_own_payment(&state.config, &record);
+    let conversions = RequestWork::default().map_items(records, convert_record).await?;
+    let conversions =
+        Vec::from_iter(conversions.into_iter().map(|it| it.map(|new| payments.push(new))));
     let mut results =
         gateway.await_backend(gateway.backend.compare_payments(payments)).await?.into_iter();
     let join_result = |conversion: Result<(), ApiError>| {

@@ -4,6 +4,7 @@ mod connections;
 mod errors;
 mod failover;
 mod finality;
+mod memory;
 mod messages;
 mod openapi;
 mod overload;

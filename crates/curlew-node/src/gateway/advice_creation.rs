@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::advices::{ADVICE_TIMEOUT, wait_for_verdicts};
-use super::backend::{Backend, create_unavailable_error, run_blocking};
+use super::backend::{Backend, create_unavailable_error};
 use super::certificates::{RECORDING_TIMEOUT, get_certificate};
 use super::index_wait::IndexWait;
 
@@ -254,11 +254,11 @@ async fn create_compact_proofs(
             inclusion,
         })
     };
-    run_blocking(move || {
-        let proofs = Vec::from_iter(payments.iter().map(create_proof));
-        Ok(payments.into_iter().zip(proofs).collect())
-    })
-    .await
+    let attach_proof = move |payment| {
+        let proof = create_proof(&payment);
+        (payment, proof)
+    };
+    curlew_http::RequestWork::default().map_items(payments, attach_proof).await
 }
 
 async fn create_certified_proof(

@@ -13,7 +13,7 @@ use curlew_crypto::{Digest, Keystore, merkle};
 use curlew_gateway::{FinalAdvice, Presentation, Request, Response};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, PresentedAdvice, RecencyQuery,
-    VerifiedAdvice,
+    RequestWork, VerifiedAdvice,
 };
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::add_reaudits;
@@ -26,7 +26,7 @@ use curlew_rules::{Currency, Finality, MemberId, Outcome, Payment, PaymentRecord
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::derive_key_tag;
-use super::backend::{Backend, create_unavailable_error, run_blocking};
+use super::backend::{Backend, create_unavailable_error};
 use super::backfill::{wait_for_batches, wait_for_finalities};
 use super::returns::{Original, OriginalId};
 use super::sealed_transactions::{LoggedTransactions, find_transactions, seal_transaction};
@@ -133,8 +133,8 @@ pub(super) async fn verify_advices(
         })?;
         Ok(ReceivedAdvice { record, payment, proof, certificate })
     };
-    let advices: Vec<Result<_, BackendError>> =
-        run_blocking(|| Ok(advices.into_iter().map(receive_advice).collect())).await?;
+    let mut work = RequestWork::default();
+    let advices: Vec<Result<_, BackendError>> = work.map_items(advices, receive_advice).await?;
     let incomplete = advices.iter().flatten().filter(|advice| advice.needs_batch());
     let incomplete = Vec::from_iter(incomplete.map(|advice| advice.proof.position));
     let look_up = || {
@@ -179,8 +179,9 @@ pub(super) async fn verify_advices(
         let check = move |(index, advice)| {
             (index, check_advice(&network, &policy, advice, allow_unbound_id))
         };
-        results.extend(run_blocking(|| Ok(Vec::from_iter(located.into_iter().map(check)))).await?);
+        results.extend(work.map_items(located, check).await?);
     }
+    drop(work);
     results.sort_by_key(|&(index, _)| index);
     let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
     let transactions = BTreeMap::from_iter(valid.map(|it| {

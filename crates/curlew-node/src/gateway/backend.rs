@@ -77,7 +77,15 @@ pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
 pub(super) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, BackendError> {
-    tokio::task::spawn_blocking(function).await?.map_err(|error| {
+    // A call that is dropped while it waits here does no work.
+    static THREADS: tokio::sync::Semaphore =
+        tokio::sync::Semaphore::const_new(super::MAX_BLOCKING_THREAD_COUNT);
+    let permit = THREADS.acquire().await;
+    let run = move || {
+        let _permit = permit;
+        function()
+    };
+    tokio::task::spawn_blocking(run).await?.map_err(|error| {
         if curlew_lsm::is_corruption(&error) {
             return create_unavailable_error("the gateway has found a corrupt file and restarts");
         }

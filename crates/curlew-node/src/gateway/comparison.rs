@@ -5,7 +5,7 @@ use curlew_http::{BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::Index;
 
 use super::advice_creation::explain_conflict;
-use super::backend::{Backend, run_blocking};
+use super::backend::Backend;
 use super::compat::former_payments::find_address_conflicts;
 
 /// See [`curlew_http::GatewayBackend::compare_payments`].
@@ -16,7 +16,7 @@ pub(super) async fn compare_payments(
     let (tagger, copies) = (backend.clone(), payments.clone());
     let tag_payment =
         move |new| TaggedPayment { is_repetition_only: true, ..tagger.tag_payment(new) };
-    let tagged = run_blocking(|| Ok(Vec::from_iter(copies.into_iter().map(tag_payment)))).await?;
+    let tagged = curlew_http::RequestWork::default().map_items(copies, tag_payment).await?;
     backend.resolve_subjects(tagged.iter().map(TaggedPayment::get_subject)).await?;
     let id_tags = Vec::from_iter(tagged.iter().map(|it| it.id_tag));
     backend.read_index(move |index| index.prefetch_payments(&id_tags)).await?;

@@ -1,7 +1,7 @@
 //! The task that owns the gateway's state machine. Other tasks reach it through [`DriverHandle`].
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use curlew_gateway::{
     AdviceCommand, Gateway, GatewayError, IDLE_TICK_INTERVAL_MS, Job, JobOutput, ReadView,
@@ -11,6 +11,7 @@ use curlew_messages::{Network, NodeId, codec};
 use curlew_relay::Router;
 use curlew_rules::Policy;
 use curlew_transport::{Endpoint, Event, Events};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -33,6 +34,13 @@ const MAX_INLINE_PAYMENT_COUNT: usize = 32;
 const IDLE_QUERY_INTERVAL_MS: u64 = IDLE_TICK_INTERVAL_MS + 100;
 /// How often the state of departed clients is freed.
 const CLEANUP_INTERVAL_MS: u64 = 1000;
+
+/// The threads of jobs. No request can queue work ahead of a proof.
+static PROOF_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(super::MAX_BLOCKING_THREAD_COUNT).thread_name("prover");
+    builder.build().expect("a runtime without drivers needs no resource")
+});
 
 type Call = Box<dyn FnOnce(&mut Driver) -> Result<(), GatewayError> + Send>;
 
@@ -245,7 +253,7 @@ impl Driver {
                 self.gateway.handle_job_output(self.clock.now_ms(), output);
             } else {
                 let hooks = self.hooks.clone();
-                self.jobs.spawn_blocking(move || hooks.run_job(job));
+                self.jobs.spawn_blocking_on(move || hooks.run_job(job), PROOF_POOL.handle());
             }
         }
     }

@@ -71,7 +71,7 @@ use crate::monitoring::{Monitor, serve_startup_probes};
 use crate::policy_store::PolicyDirectory;
 use crate::process::{Identity, configure_event_loop, wait_for_shutdown};
 
-/// The most threads for proofs, large requests and index reads. They start on demand.
+/// The most threads for disk access, and the most for proofs. They start on demand.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 /// The longest time from SIGTERM to the exit. It covers two attempts of a payment.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -117,7 +117,9 @@ fn load_identity(config: &GatewayConfig) -> anyhow::Result<Option<(Identity, Mem
 fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
     let mut builder =
         if thread_count == 1 { configure_event_loop() } else { Builder::new_multi_thread() };
-    builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    // Requests occupy only their bounded parts, so the advice log and the ledger's replies find a thread.
+    let blocking_count = curlew_http::MAX_REQUEST_THREAD_COUNT + 2 * MAX_BLOCKING_THREAD_COUNT;
+    builder.worker_threads(thread_count).max_blocking_threads(blocking_count);
     builder.enable_all().build()
 }
 
