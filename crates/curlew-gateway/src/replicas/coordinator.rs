@@ -267,7 +267,17 @@ impl ReplicaContext<'_> {
         }
         let select_owner =
             |shard| Some([(self.find_reachable_owner(shard)?, Participant::default())].into());
+        let forwarded = &self.replicas.forwarded;
         Ok(match &open.request {
+            // The owner would report the refusal that the resumption supersedes.
+            Request::SubmitPayments(it)
+                if forwarded.awaits_resumption(it.iter().map(|it| it.id_tag)) =>
+            {
+                None
+            }
+            &Request::FindPayment(id_tag) if forwarded.awaits_resumption([id_tag].into_iter()) => {
+                None
+            }
             Request::SubmitPayments(_)
                 if self.replicas.coordinator.byte_count >= MAX_IN_FLIGHT_BYTES =>
             {

@@ -44,6 +44,12 @@ impl ForwardedPayments {
         self.pending.len()
     }
 
+    /// Whether one of the payments with `id_tags` has yet to be sent to its next owner.
+    pub(super) fn awaits_resumption(&self, mut id_tags: impl Iterator<Item = Tag>) -> bool {
+        self.has_unassigned_payment
+            && id_tags.any(|it| self.pending.get(&it).is_some_and(|it| it.owner.is_none()))
+    }
+
     pub(super) fn list_id_tags(&self) -> Vec<Tag> {
         self.pending.keys().chain(self.accepted.keys()).copied().collect()
     }

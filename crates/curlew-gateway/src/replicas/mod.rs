@@ -17,7 +17,6 @@ mod stall_probe;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_follower::recency::{ReadBarrier, Recency};
-use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Outbox;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
@@ -53,8 +52,6 @@ const GROUP_ISOLATION_REASON: &str =
     "the gateway reaches neither the ledger nor all of the member's other gateway processes";
 const UNREACHABLE_OWNER_REASON: &str =
     "the gateway process cannot reach another that owns shards, and cannot take them over";
-/// An auditor whose connection this process has aborted counts as reachable for this many ticks.
-const RECONNECTION_TICK_COUNT: u32 = 20;
 
 pub(crate) struct Replicas {
     config: ReplicaConfig,
@@ -77,8 +74,8 @@ pub(crate) struct Replicas {
     reported_refusals: ReportedRefusals,
     grants: Grants,
     overloads: BTreeMap<ReplicaId, Overload>,
-    /// By auditor, what remains of [`RECONNECTION_TICK_COUNT`].
-    reconnecting_auditors: BTreeMap<AuditorId, u32>,
+    /// How many auditors were restoring a connection that this process had aborted, as of the last tick.
+    reconnecting_count: usize,
     /// The messages that this process has sent to itself.
     loopback: VecDeque<ReplicaMessage>,
 }
@@ -105,7 +102,7 @@ impl Replicas {
             reported_refusals: ReportedRefusals::default(),
             grants: Grants::default(),
             overloads: BTreeMap::new(),
-            reconnecting_auditors: BTreeMap::new(),
+            reconnecting_count: 0,
             loopback: VecDeque::new(),
         }
     }
@@ -184,13 +181,12 @@ impl Replicas {
     }
 
     fn get_availability(&self, now_ms: u64, ledger: &LedgerView) -> Availability {
-        let connected = &ledger.connected_auditors;
-        let reconnecting = self.reconnecting_auditors.keys().filter(|it| !connected.contains(it));
         if self.is_draining || self.is_starting(ledger) {
             Availability::Unavailable
         } else if self.failover.is_backing_off(now_ms)
             || self.failover.is_lagging()
-            || 2 * (connected.len() + reconnecting.count()) <= ledger.network.auditors().count()
+            || 2 * (ledger.connected_auditors.len() + self.reconnecting_count)
+                <= ledger.network.auditors().count()
         {
             Availability::Degraded
         } else {
@@ -313,13 +309,7 @@ impl ReplicaContext<'_> {
     pub(crate) fn handle_replica_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         let (config, height) = (self.replicas.config, self.ledger.height());
         self.replicas.reported_refusals.handle_tick(now_ms, self.ledger);
-        self.replicas.reconnecting_auditors.retain(|_, tick_count| {
-            *tick_count -= 1;
-            *tick_count > 0
-        });
-        for auditor in std::mem::take(&mut self.submissions.aborted_auditors) {
-            self.replicas.reconnecting_auditors.insert(auditor, RECONNECTION_TICK_COUNT);
-        }
+        self.replicas.reconnecting_count = self.submissions.reconnection.count_auditors();
         let sessions = &self.ledger.index_writer.cursor.sessions;
         for replica in self.replicas.failover.handle_tick(height, sessions) {
             self.reset_replica(replica);

@@ -191,6 +191,9 @@ impl ReplicaContext<'_> {
                     updates.extend(id_tags.into_iter().zip(progress));
                 }
                 result => {
+                    if result.is_err() {
+                        self.replicas.reported_refusals.record_resumption(now_ms);
+                    }
                     let progress =
                         if result.is_ok() { Progress::Conflict } else { Progress::Returned };
                     updates.extend(group.iter().map(|payment| (payment.id_tag, progress)));

@@ -51,7 +51,7 @@ pub(super) struct ReportedRefusals {
     inherited_batches: BTreeMap<Shard, Vec<u64>>,
     /// The payments that this process has reported as refused since it gained their shards.
     id_tags: HashMap<Tag, Shard>,
-    /// The last time at which this process gained a shard, queued a resumed payment, or had an inherited batch that was undecided.
+    /// The last time at which this process gained a shard, queued or deferred a resumed payment, or had an inherited batch that was undecided.
     inheritance_ms: u64,
 }
 
@@ -110,7 +110,7 @@ impl ReportedRefusals {
         self.retriable_positions.range(..=position).next_back().is_some_and(|it| position < *it.1)
     }
 
-    /// Records that a coordinator has resumed payments. It may have more.
+    /// Records that a coordinator has resumed a payment and may have more, or must resume it again.
     pub(super) fn record_resumption(&mut self, now_ms: u64) {
         self.inheritance_ms = now_ms;
     }

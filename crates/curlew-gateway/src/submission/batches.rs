@@ -108,8 +108,9 @@ impl Submissions {
         self.deal_seats_of_late_auditors(first_position, ledger, outbox);
     }
 
-    /// Sends `auditor` its deals of the undecided batches again.
-    pub(crate) fn resend_deals(&self, auditor: AuditorId, outbox: &mut Outbox) {
+    /// Sends `auditor`, which has connected, its deals of the undecided batches again.
+    pub(crate) fn resend_deals(&mut self, auditor: AuditorId, outbox: &mut Outbox) {
+        self.reconnection.handle_connection(auditor);
         self.own_batches.values().for_each(|batch| batch.resend_deal(auditor, outbox));
     }
 

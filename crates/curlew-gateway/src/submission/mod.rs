@@ -10,6 +10,7 @@ pub(crate) mod payments;
 pub(crate) mod pipeline;
 pub(crate) mod placeholders;
 mod queue_delay;
+mod reconnection;
 mod round_trips;
 mod substitutes;
 mod voids;
@@ -33,6 +34,7 @@ use self::jobs::{Job, JobOutput, Output};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
 use self::queue_delay::QueueDelay;
+use self::reconnection::Reconnection;
 use self::voids::VoidQueue;
 use self::votes::VoteQueue;
 use crate::error::GatewayError;
@@ -55,8 +57,7 @@ pub(crate) struct Submissions {
     queue_delay: QueueDelay,
     /// The auditors whose connections are to be aborted.
     congested_auditors: BTreeSet<AuditorId>,
-    /// The auditors whose connections have been aborted since the last tick.
-    pub(crate) aborted_auditors: BTreeSet<AuditorId>,
+    pub(crate) reconnection: Reconnection,
     vote_queue: VoteQueue,
     pub(crate) voids: VoidQueue,
     /// The auditors that witnesses found late, until a vote of theirs is timely.
@@ -75,7 +76,7 @@ impl Submissions {
             congestion: CongestionController::new(timeout_ms, ledger.replica_config.count),
             queue_delay: QueueDelay::default(),
             congested_auditors: BTreeSet::new(),
-            aborted_auditors: BTreeSet::new(),
+            reconnection: Reconnection::default(),
             vote_queue: VoteQueue::default(),
             voids: VoidQueue::default(),
             late_auditors: BTreeSet::new(),
@@ -125,6 +126,9 @@ impl Submissions {
         else {
             return;
         };
+        if self.awaits_reconnection(ledger) {
+            return;
+        }
         let session = SessionId { number, nonce: ledger.nonce };
         let pipeline = &mut self.payments.pipeline;
         let initial_length = pipeline.get_queue_length();
@@ -152,13 +156,22 @@ impl Submissions {
         }
     }
 
+    /// Whether a batch would be refused for lack of the connections that this process has aborted. Its deals would
+    /// also delay their handshakes. A sole gateway reconnects over an empty uplink.
+    fn awaits_reconnection(&self, ledger: &LedgerView) -> bool {
+        ledger.is_replicated()
+            && 4 * self.reconnection.count_auditors() > ledger.connected_auditors.len()
+    }
+
     /// Returns when [`Self::start_submissions`] starts one without further input.
     pub(crate) fn get_submission_due_time(&self, ledger: &LedgerView) -> Option<u64> {
-        self.payments.pipeline.get_due_time(ledger.follower.get_block_time(), &self.congestion)
+        (self.payments.pipeline.get_due_time(ledger.follower.get_block_time(), &self.congestion))
+            .filter(|_| !self.awaits_reconnection(ledger))
     }
 
     /// Sends the submissions again that the ledger is late with, and pings the holders of overdue batches.
     pub(crate) fn handle_tick(&mut self, now: Now, ledger: &mut LedgerView, outbox: &mut Outbox) {
+        self.reconnection.handle_tick();
         for entry in self.payments.pipeline.poll_resubmissions(now) {
             ledger.follower.broadcast_entry(now.time_ms, entry, outbox);
         }
@@ -178,7 +191,7 @@ impl Submissions {
     }
 
     pub(crate) fn take_congested_auditors(&mut self) -> BTreeSet<AuditorId> {
-        self.aborted_auditors.extend(&self.congested_auditors);
+        self.reconnection.add_auditors(&self.congested_auditors);
         std::mem::take(&mut self.congested_auditors)
     }
 

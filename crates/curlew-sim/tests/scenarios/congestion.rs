@@ -216,7 +216,12 @@ fn replica_keeps_its_shards_while_it_restores_the_connections_that_it_has_aborte
     let auditors =
         Vec::from_iter(simulation.list_nodes().filter(|it| matches!(it, NodeId::Auditor(_))));
     auditors.into_iter().for_each(|auditor| simulation.notify_disconnection(GATEWAY, auditor));
+    simulation.set_frame_filter(|sender, _, frame| {
+        assert!(sender != GATEWAY || decode_entry(frame).is_none_or(|it| !it.is_submission()));
+        true
+    });
     simulation.run_for(1000);
+    deliver_all_frames(&mut simulation);
     simulation.end_all_faults();
     wait_for_verdicts(&mut simulation, &payments);
     assert_eq!(count_claims(&simulation), claim_count);

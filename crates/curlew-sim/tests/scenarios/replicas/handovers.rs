@@ -1,5 +1,8 @@
 //! Changes of owner end no payment before its last attempt, and no wait.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use curlew_messages::codec;
 use curlew_messages::message::Message;
 
@@ -132,4 +135,28 @@ fn queued_retry_of_a_statement_continues_after_a_handover() {
     deliver_all_frames(&mut simulation);
     simulation.run_for(5000);
     assert_eq!((count_accepted(&simulation), simulation.count_interruptions(REPLICAS[1])), (4, 0));
+}
+
+#[test]
+fn repetitions_do_not_end_a_queued_retry_while_its_next_owner_lacks_records() {
+    let mut simulation = start_replicas_with(Config { replica_count: 2, ..Config::new(0, 7) });
+    // The second process gets the records of the first attempt 2 s after its refusal.
+    let is_healed = Rc::new(Cell::new(false));
+    let record = create_payment(&simulation, GATEWAY, "a");
+    let is_delivered = is_healed.clone();
+    simulation.set_frame_filter(move |_, _, frame| match codec::decode(frame) {
+        Ok(Message::Entries { .. } | Message::Deal(_)) => is_delivered.get(),
+        _ => true,
+    });
+    submit_once(&mut simulation, GATEWAY, &[&record]).unwrap();
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().len() == 1));
+    simulation.drain_gateway(GATEWAY);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&1].is_closed));
+    simulation.run_for(2000);
+    is_healed.set(true);
+    for _ in 0..400 {
+        simulation.send_request(REPLICAS[1], create_submission(&simulation, &[&record]));
+        simulation.run_for(5);
+    }
+    assert_acceptance(&mut simulation, GATEWAY);
 }
