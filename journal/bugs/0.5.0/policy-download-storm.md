@@ -11,6 +11,9 @@ The most advanced one continues, and any that is 3 times as fast. The others los
 
 Gateways and auditors store what their follower has downloaded, and read it at the next start. The gateway's archive finds that copy.
 
+**Measured** with a debug build on a loaded machine. The gateway of the find waited at most 24 s, in 2 runs. A restarted one admitted a payment after 2.1 s and 0.1 MB.
+At 1 Mbit/s, from ledger nodes of 0.4.0, a gateway was ready after 32 s. It received 1.09 times the policy's 3.2 MB in all, or 1.20 times with packet headers (1 run).
+
 **Options.**
 
 - Chunks with a window could resume, and need no aborts. But a ledger node of 0.4.0 sends only whole replies, so this mechanism would be needed beside them, and a policy's digest cannot show which node sent a wrong chunk.

@@ -13,6 +13,9 @@
   Each reservation must leave 3 times its size, so large requests cannot lock small ones out.
 - N53: certificates of other members are fetched in 4 lanes, each from its own ledger node. The lane follows from the anonymity set, not from the position.
 
+**Measured** with a debug build on a loaded machine, before the limit of 20 s existed. Six floods of 64 requests at the limits, one after another, refused no other payment. The peak resident size reached 1,011 MB.
+With the final code, the 48 clients got 13 requests verified and 222 refused with 429, and no payment was refused. N53's lanes were not measured.
+
 **Options.** Plain round robin of slices would let all requests of an overload time out together. A first version queued a request again for each of its phases, and under the load of 48 clients refused every one halfway. A bound on each list in the decoder would not bound a certificate, which is any JSON value, or the sum over 4,096 payments.
 
 **Cost.** A large submission changes threads once for its parsing and once for each slice, where it did once in all. A JSON body is scanned once more. Neither was measured.
