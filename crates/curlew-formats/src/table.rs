@@ -4,6 +4,7 @@ mod amounts;
 mod convention;
 mod dates;
 mod rows;
+mod surplus_cells;
 
 use std::borrow::Cow;
 
@@ -15,6 +16,7 @@ use curlew_rules::Currency;
 
 use crate::InputError;
 use crate::source::{Source, Stream};
+use surplus_cells::RowWidth;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
@@ -32,6 +34,8 @@ pub(crate) struct Header {
     pub(crate) line: u64,
     /// As written.
     pub(crate) titles: Vec<String>,
+    /// Whether each of `titles` is that of a required column.
+    is_required: Vec<bool>,
 }
 
 impl Header {
@@ -58,7 +62,10 @@ impl Header {
                 missing_columns.retain(|column| !row.iter().any(|cell| is_title_of(cell, column)));
                 if missing_columns.is_empty() {
                     let titles = row.iter().map(str::to_owned).collect();
-                    return Ok(Self { separator, line: row.line, titles });
+                    let is_required = (row.iter())
+                        .map(|cell| required_columns.iter().any(|it| is_title_of(cell, it)))
+                        .collect();
+                    return Ok(Self { separator, line: row.line, titles, is_required });
                 }
                 if missing_columns.len() < fewest_missing_count.min(required_columns.len()) {
                     fewest_missing_count = missing_columns.len();
@@ -213,6 +220,7 @@ fn has_record_values(values: &[&str]) -> bool {
 /// The rows below a header.
 pub(crate) struct Table<'a> {
     header: Header,
+    width: RowWidth,
     rows: RowReader<Stream<'a>>,
 }
 
@@ -234,6 +242,7 @@ impl<'a> Table<'a> {
         header: Header,
         is_record: impl Fn(Row) -> bool,
     ) -> Result<Self, InputError> {
+        let width = RowWidth::detect(&header, &source);
         let mut rows = RowReader::new(source.into_stream(), header.separator);
         while let Some(row) = rows.read_row()? {
             header.check_quotes(row)?;
@@ -245,7 +254,7 @@ impl<'a> Table<'a> {
                 return Err(InputError::new(cause).with_line(row.line));
             }
         }
-        Ok(Self { header, rows })
+        Ok(Self { header, width, rows })
     }
 
     /// Returns `convert` of the next row, or `None` at the end. Errors get the row's line.
@@ -256,7 +265,9 @@ impl<'a> Table<'a> {
         while let Some(row) = self.rows.read_row()? {
             // Concatenated files repeat the header.
             if !row.iter().eq(&self.header.titles) {
-                let result = self.header.check_row(row).and_then(|()| convert(row));
+                let result = (self.header.check_row(row))
+                    .and_then(|()| self.width.check_row(&self.header, row))
+                    .and_then(|()| convert(row));
                 return result.map(Some).map_err(|error| error.with_line(row.line));
             }
         }

@@ -29,6 +29,8 @@ pub(crate) struct Row<'a> {
     /// The unquoted cells, each followed by one ASCII byte.
     text: &'a str,
     cell_ends: &'a [usize],
+    /// The indices of the cells whose leading spaces `text` lacks.
+    indented_indices: &'a [usize],
     /// What precedes the text of the first cell from a byte order mark on, with any opening quote.
     marked_prefix: &'a str,
 }
@@ -53,6 +55,12 @@ impl<'a> Row<'a> {
         self.get_untrimmed(index).trim()
     }
 
+    /// Whether a space follows the separator before cell `index`.
+    pub(super) fn is_indented(self, index: usize) -> bool {
+        self.get_untrimmed(index).starts_with(' ')
+            || self.indented_indices.binary_search(&index).is_ok()
+    }
+
     /// Returns the first cell as releases up to 0.2.0 read it, if it follows a byte order mark. They kept
     /// the mark, and so took the quotes after it as text.
     pub(crate) fn build_marked_cell(self) -> Option<String> {
@@ -74,6 +82,7 @@ pub(crate) struct RowReader<R> {
     parser: csv_core::Reader,
     buffer: Vec<u8>,
     cell_ends: Vec<usize>,
+    indented_indices: Vec<usize>,
     marked_prefix: String,
     lines: LineCounter,
     has_end_mark: bool,
@@ -89,6 +98,7 @@ impl<R: BufRead> RowReader<R> {
             parser,
             buffer,
             cell_ends: Vec::new(),
+            indented_indices: Vec::new(),
             marked_prefix: String::new(),
             lines: LineCounter::default(),
             has_end_mark: false,
@@ -112,6 +122,7 @@ impl<R: BufRead> RowReader<R> {
                 Some(_) => {}
             }
             let line = self.lines.get_line();
+            self.indented_indices.clear();
             let length = match self.read_unquoted_line()? {
                 Some(length) => length,
                 None => self.read_cells().map_err(|error| error.with_line(line))?,
@@ -133,6 +144,7 @@ impl<R: BufRead> RowReader<R> {
                 is_multiline,
                 text,
                 cell_ends: &self.cell_ends,
+                indented_indices: &self.indented_indices,
                 marked_prefix: &self.marked_prefix,
             }));
         }
@@ -204,7 +216,8 @@ impl<R: BufRead> RowReader<R> {
                     length += 1;
                     if record_end {
                         return Ok(length);
-                    } else if is_before_space {
+                    } else if is_before_space && self.input.fill_buf()?.starts_with(b" ") {
+                        self.indented_indices.push(self.cell_ends.len());
                         self.skip_bytes(|byte| byte == b' ')?;
                     }
                 }
