@@ -29,6 +29,7 @@ class PaymentRecord(TypedDict):
     debtor: NotRequired[str]
     debtor_agent: NotRequired[str | None]
     debtor_name: NotRequired[str | None]
+    former_fields: NotRequired[str]
     member: str
     message_references: NotRequired[str]
     original_payment_id: NotRequired[str | None]

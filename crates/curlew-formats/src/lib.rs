@@ -28,7 +28,7 @@ pub use payment_ids::{PaymentKey, read_payment_ids, read_payment_keys};
 pub use payments::{
     ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, LocatedPayment, ORIGINAL_ID_COLUMN,
     OTHER_LINES_COLUMN, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader,
-    PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell,
+    PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell, parse_former_fields,
     read_payment_messages, read_payments, validate_new_row,
 };
 pub use sanctions::{

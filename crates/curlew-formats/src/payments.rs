@@ -7,7 +7,9 @@ mod list_cells;
 
 use std::io::Read;
 
-pub use crate::compat::former_fields::{FORMER_FIELDS_COLUMN, format_former_fields};
+pub use crate::compat::former_fields::{
+    FORMER_FIELDS_COLUMN, format_former_fields, parse_former_fields,
+};
 pub use csv_reader::{
     ADDRESS_WORDS_COLUMN, ORIGINAL_ID_COLUMN, OTHER_LINES_COLUMN, PAYMENT_COLUMNS,
     REFERENCES_COLUMN, validate_new_row,
@@ -42,9 +44,13 @@ impl PaymentOrigin {
     /// Returns the form that release 0.3.0 gave `record`, if its UETR identifies it now. That form has the id
     /// of its message, and is the first of the former records.
     pub fn get_message_record(&self, record: &PaymentRecord) -> Option<&PaymentRecord> {
+        self.get_release_0_3_record().filter(|_| is_uetr_id(&record.payment_id))
+    }
+
+    /// Returns the form that release 0.3.0 gave the payment's ISO 20022 transaction, if that has changed.
+    pub fn get_release_0_3_record(&self) -> Option<&PaymentRecord> {
         self.former_records.first().filter(|former| {
-            is_uetr_id(&record.payment_id)
-                && !former.message_references.is_empty()
+            !former.message_references.is_empty()
                 && !former.message_references.ends_with(iso20022::FORMER_REFERENCES_SUFFIX)
         })
     }

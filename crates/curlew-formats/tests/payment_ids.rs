@@ -168,3 +168,23 @@ fn uetr_that_a_message_repeats_has_conflicting_references() {
     assert_eq!(records[0].payment_id, records[1].payment_id);
     assert_ne!(records[0].message_references, records[1].message_references);
 }
+
+#[test]
+fn former_record_has_the_byte_order_mark_that_release_0_2_0_kept() {
+    let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
+    for (cell, expected_id, expected_former_id) in [
+        ("\u{feff}a", "a", "\u{feff}a"),
+        ("\u{feff} b ", "b", "\u{feff} b"),
+        ("\u{feff}\"c\"", "c", "\u{feff}\"c\""),
+    ] {
+        let text = format!("{header}\n{cell},m01,m02,D,C,7,EUR,2027-01-07");
+        let mut reader = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
+        let ((_, record), origin) = reader.read_with_origin().unwrap().unwrap();
+        assert_eq!(record.payment_id, expected_id);
+        assert_eq!(origin.former_records[0].payment_id, expected_former_id);
+        assert!(origin.needs_former_fields(&record));
+        let former_fields = curlew_formats::format_former_fields(&record, &origin.former_records);
+        let actual = curlew_formats::parse_former_fields(&former_fields, &record).unwrap();
+        assert_eq!(actual, origin.former_records);
+    }
+}

@@ -400,3 +400,48 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn unquoted_separator_before_an_empty_last_column_is_an_error() {
+    let header = "payment_id,member,counterparty,debtor,creditor,currency,settlement_date";
+    let row = "p1,m01,m02,D1,C1,EUR,2027-01-08";
+    let read_rows = |columns: &str, rows: &[&str]| {
+        let rows = rows.iter().map(|cells| format!("\n{row},{cells}"));
+        read_records(format!("{header},{columns}{}", String::from_iter(rows)))
+    };
+    for (columns, rows, expected) in [
+        ("amount,creditor_name", &["250,000.00,"][..], "line 2: amount: the row has 10 cells"),
+        ("amount,creditor_name,note", &["250,000.00,,"], "line 2: amount:"),
+        ("amount,creditor_name", &["250,50,", "7,25,"], "line 2: amount:"),
+        ("amount,creditor_name,note", &["5,Examplov, Ivan,"], "line 2: creditor_name:"),
+        ("amount,creditor_name,note", &["\"5\",Examplov, Ivan,"], "line 2: creditor_name:"),
+        ("amount,creditor_name,note", &["5,Knot,", "5,Examplov,Ivan,"], "line 3:"),
+        ("amount,creditor_name,", &["5,Knot", "250,000.00,"], "line 3: amount:"),
+        ("amount,creditor_name", &["5,Knot,", "250,000.00,,"], "line 3: amount:"),
+    ] {
+        assert_error(read_rows(columns, rows), expected);
+    }
+    let expected = read_rows("amount,creditor_name", &["5,Knot", "7,3 Quays"]).unwrap();
+    for rows in [["5,Knot,", "7,3 Quays,"], ["5,Knot,,", "7,3 Quays,,"]] {
+        assert_eq!(read_rows("amount,creditor_name", &rows).unwrap(), expected);
+    }
+    let mixed_rows = read_records(format!("{HEADER},note\n{ROW},a\n{ROW},a,\n")).unwrap();
+    assert_eq!(mixed_rows[0], mixed_rows[1]);
+}
+
+#[test]
+fn new_payment_id_is_no_error_value_placeholder_or_marked_text() {
+    let record = read_records(format!("{HEADER}\n{ROW}")).unwrap().remove(0);
+    let create_record = |id: &str| PaymentRecord { payment_id: id.into(), ..record.clone() };
+    for id in ["#N/A", "#REF!", "#DIV/0!", "NULL", "n/a", "None", "\u{feff}p1"] {
+        let record = create_record(id);
+        assert_eq!(record.validate().err().map(|it| it.field()), Some("payment_id"), "{id:?}");
+        assert!(record.parse_fields().is_ok(), "an earlier payment may have the id {id:?}");
+    }
+    assert!(curlew_formats::validate_new_row(&create_record("-")).is_err());
+    for id in ["#1", "NA-1", "0", "nullable"] {
+        assert!(curlew_formats::validate_new_row(&create_record(id)).is_ok(), "{id:?}");
+    }
+    let text = format!("{HEADER},original_payment_id\n{ROW},#N/A");
+    assert_error(read_records(text), "line 2: original_payment_id: is a spreadsheet's error");
+}

@@ -24,6 +24,7 @@ fn customer_transfer_has_the_settled_amount_and_every_party() {
     let expected = PaymentRecord {
         message_references: "MSG-7".into(),
         original_payment_id: None,
+        former_fields: String::new(),
         allow_larger_size_class: false,
         address_lines: Vec::new(),
         address_words: Vec::new(),

@@ -27,10 +27,19 @@ pub struct NewPayment {
     pub payment: Payment,
     /// For a return, the id of the counterparty's payment.
     pub original_payment_id: Option<String>,
-    /// The other ids that earlier releases derived from its ISO 20022 message.
-    pub former_ids: Vec<String>,
     /// Why it cannot be a new payment. It may still repeat an earlier one.
     pub error: Option<BackendError>,
+}
+
+/// The latest attempt under a payment id, which is not refused.
+#[derive(Clone, Copy)]
+pub struct KnownAttempt {
+    /// That of its payment.
+    pub settlement_date: SettlementDate,
+    /// Whether its position may precede release 0.3.0, whose content tags first covered the references of a message.
+    pub lacks_references: bool,
+    /// Whether its position precedes release 0.4.0, whose content tags first covered every identifier in an address.
+    pub lacks_address_words: bool,
 }
 
 /// Why a return cannot be a new payment.
@@ -121,7 +130,10 @@ pub enum BackendError {
     #[error("payment_id was already submitted with other content")]
     Conflict,
     /// The payment has the id and the date of one that the gateway cannot compare it with (409).
-    #[error("payment_id was already submitted under a lost key, and counts as other content")]
+    #[error(
+        "payment_id was already submitted under a lost key, so the gateway cannot tell this payment from \
+         other content; look up that payment_id, since another one may pay twice"
+    )]
     LostKey,
     /// An earlier release derived this other id from the payment's message, and it is in use (409).
     #[error(
@@ -129,6 +141,12 @@ pub enum BackendError {
          compare the message with `curlew submit`"
     )]
     FormerId(String),
+    /// A void names only the id of a UETR, and an earlier release may have accepted that UETR under another id (409).
+    #[error(
+        "no payment has or will get this payment_id, but a release before 0.4.0 may have accepted its UETR \
+         under the id of its message; void the whole payment as `curlew validate` prints it, or its file"
+    )]
+    UnresolvedUetr,
     /// The payment is a return of one that cannot be returned (422).
     #[error("original_payment_id: {0}")]
     InvalidReturn(#[from] ReturnFault),
@@ -282,17 +300,22 @@ pub trait GatewayBackend: Send + Sync + 'static {
         async { Ok(()) }
     }
 
-    /// Fetches what [`Self::check_references`] needs about the former ids of `payments`, if the gateway is still
-    /// importing its earlier payments. It precedes only a submission, since ledger nodes see it.
-    fn resolve_former_ids(
+    /// Whether the ledger may have payments of a release before 0.4.0.
+    fn has_earlier_payments(&self) -> bool {
+        false
+    }
+
+    /// Returns the attempt of each of `payment_ids` in the gateway's index. Ledger nodes see the call if the gateway is
+    /// still importing its earlier payments.
+    fn find_attempts(
         &self,
-        _: &[NewPayment],
-    ) -> impl Future<Output = Result<(), BackendError>> + Send {
-        async { Ok(()) }
+        payment_ids: &[&str],
+    ) -> impl Future<Output = Result<Vec<Option<KnownAttempt>>, BackendError>> + Send {
+        std::future::ready(Ok(vec![None; payment_ids.len()]))
     }
 
     /// Returns the index and the error of each of `payments` that cannot be new, because of a payment that it
-    /// refers to: `InvalidReturn`, `FormerId` or `Unavailable`. No message leaves the member.
+    /// refers to: `InvalidReturn` or `Unavailable`. No message leaves the member.
     fn check_references(
         &self,
         payments: &[NewPayment],

@@ -57,6 +57,10 @@ impl ApiError {
         Problem::new(kind, detail).into()
     }
 
+    pub fn get_kind(&self) -> ProblemKind {
+        self.0.kind
+    }
+
     /// Whether a later roster or policy could make the rejected payment valid.
     pub fn depends_on_ledger(&self) -> bool {
         self.0.kind == ProblemKind::InvalidPayment
@@ -123,7 +127,7 @@ impl From<BackendError> for ApiError {
             BackendError::InvalidReturn(_) => {
                 describe(ProblemKind::InvalidPayment).with_field("original_payment_id")
             }
-            BackendError::Conflict | BackendError::FormerId(_) => {
+            BackendError::Conflict | BackendError::FormerId(_) | BackendError::UnresolvedUetr => {
                 describe(ProblemKind::PaymentConflict).with_field("payment_id")
             }
             BackendError::LostKey => {

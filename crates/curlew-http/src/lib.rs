@@ -5,6 +5,7 @@
 
 mod backend;
 mod body;
+mod compat;
 mod config;
 mod connection;
 mod credentials;
@@ -32,8 +33,8 @@ mod wire;
 mod work;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, PresentedAdvice,
-    RecencyQuery, ReturnFault, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, KnownAttempt, NewPayment,
+    PresentedAdvice, RecencyQuery, ReturnFault, VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};
 pub use connection::Server;

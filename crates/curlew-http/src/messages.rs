@@ -1,21 +1,22 @@
 //! The payments of a body of ISO 20022 messages, as the reader of payment files gives them.
 
 use curlew_api::{MAX_PAYMENT_COUNT, MAX_TRANSACTION_BYTES, PaymentRecord, Problem, ProblemKind};
-use curlew_formats::{InputError, PaymentOptions, check_charset, read_payment_messages};
+use curlew_formats::{
+    InputError, PaymentOptions, check_charset, format_former_fields, read_payment_messages,
+};
 
 use crate::ApiConfig;
 use crate::body::{PaymentBody, XmlBody};
 use crate::error::ApiError;
 use crate::parsing::{RecordList, parse_independent_records};
 
-/// A transaction, and the other ids that earlier releases derived for it.
-pub(crate) type Transaction = (PaymentRecord, Vec<String>);
-
 /// Returns all transactions of `body`, or fails as a whole: the totals at its end can refute any of them.
+/// They have their `former_fields` only with `keeps_former_fields`.
 pub(crate) fn parse_messages(
     config: &ApiConfig,
     body: &XmlBody,
-) -> Result<Vec<Transaction>, ApiError> {
+    keeps_former_fields: bool,
+) -> Result<Vec<PaymentRecord>, ApiError> {
     if let Some(charset) = &body.charset {
         check_charset(&body.bytes, charset)
             .map_err(|error| ApiError::new(ProblemKind::UnsupportedMediaType, error.to_string()))?;
@@ -23,18 +24,17 @@ pub(crate) fn parse_messages(
     let options = PaymentOptions { member_codes: config.member_codes.clone() };
     let mut reader = read_payment_messages(&body.bytes[..], options, MAX_TRANSACTION_BYTES)?;
     let mut transactions = Vec::new();
-    while let Some(((_, record), origin)) = reader.read_with_origin().transpose()? {
+    while let Some(((_, mut record), origin)) = reader.read_with_origin().transpose()? {
         if transactions.len() == MAX_PAYMENT_COUNT {
             let detail = format!(
                 "the messages have over {MAX_PAYMENT_COUNT} transactions; `curlew submit` takes larger files"
             );
             return Err(ApiError::new(ProblemKind::TooLarge, detail));
         }
-        let mut former_ids =
-            Vec::from_iter(origin.former_records.into_iter().map(|it| it.payment_id));
-        former_ids.retain(|id| *id != record.payment_id);
-        former_ids.dedup();
-        transactions.push((record, former_ids));
+        if keeps_former_fields && !origin.former_records.is_empty() {
+            record.former_fields = format_former_fields(&record, &origin.former_records);
+        }
+        transactions.push(record);
     }
     Ok(transactions)
 }
@@ -43,11 +43,12 @@ pub(crate) fn parse_messages(
 pub(crate) fn parse_payment_records(
     config: &ApiConfig,
     body: &PaymentBody,
+    keeps_former_fields: bool,
 ) -> Result<RecordList<Result<PaymentRecord, ApiError>>, ApiError> {
     match body {
         PaymentBody::Json(body) => parse_independent_records(&body.text, "payment"),
         PaymentBody::Xml(body) => {
-            let records = parse_messages(config, body)?.into_iter().map(|(record, _)| Ok(record));
+            let records = parse_messages(config, body, keeps_former_fields)?.into_iter().map(Ok);
             Ok(RecordList { records: records.collect(), is_array: true })
         }
     }

@@ -9,7 +9,7 @@ pub(crate) mod overview;
 pub(crate) mod payments;
 mod progress;
 pub(crate) mod reaudits;
-mod selectors;
+pub(crate) mod selectors;
 pub(crate) mod statements;
 pub(crate) mod totals;
 mod verdict_stream;

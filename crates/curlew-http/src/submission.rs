@@ -15,6 +15,8 @@ pub struct Submission {
     pub states: Vec<PaymentState>,
     /// The indices of the payments whose results have the mark `earlier_release`.
     pub marked_indices: BTreeSet<usize>,
+    /// The indices of the payments whose ids have an attempt of their date under a lost key.
+    pub lost_key_indices: BTreeSet<usize>,
     updates: UnboundedReceiver<Updates>,
     /// For each index in `updates`, that in `states`; `None` if they are equal.
     indices: Option<Vec<usize>>,
@@ -24,7 +26,13 @@ impl Submission {
     /// `updates` closes when every payment is refused or has its verdicts. Dropping the submission
     /// cancels no payment.
     pub fn new(states: Vec<PaymentState>, updates: UnboundedReceiver<Updates>) -> Self {
-        Self { states, marked_indices: BTreeSet::new(), updates, indices: None }
+        Self {
+            states,
+            marked_indices: BTreeSet::new(),
+            lost_key_indices: BTreeSet::new(),
+            updates,
+            indices: None,
+        }
     }
 
     /// Returns a submission whose `states` do not change.
@@ -51,7 +59,9 @@ impl Submission {
             }
         }
         assert!(refusals.next().is_none(), "the indices of refusals ascend within the request");
-        self.marked_indices = self.marked_indices.iter().map(|&index| indices[index]).collect();
+        for set in [&mut self.marked_indices, &mut self.lost_key_indices] {
+            *set = set.iter().map(|&index| indices[index]).collect();
+        }
         self.indices = Some(match self.indices.take() {
             Some(earlier) => earlier.into_iter().map(|index| indices[index]).collect(),
             None => indices,

@@ -8,7 +8,7 @@ use curlew_crypto::Digest;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::normalization::NormalizedText;
-use crate::record::{check_id_padding, check_length};
+use crate::record::{check_length, check_new_id};
 use crate::variants::{
     Candidate, Rank, ValueKeys, derive_address_word_keys, derive_certain_identifier_keys,
     derive_party_keys, derive_stated_agent_keys, derive_stated_keys,
@@ -397,9 +397,9 @@ impl PaymentRecord {
     /// placeholder, which would pass unscreened. [`PaymentRecord::to_payment`] does not, so any accepted
     /// payment has an advice.
     ///
-    /// It also refuses a `payment_id` that would be another id in a file, and so a second payment.
+    /// It also refuses a `payment_id` that would be another id in a file, or that stands for an absent one.
     pub fn check_placeholders(&self) -> Result<(), PaymentError> {
-        check_id_padding(&self.payment_id)?;
+        check_new_id(&self.payment_id)?;
         for (field, _, text) in self.iter_screened_values() {
             find_value_fault(text).map_or(Ok(()), |fault| Err(PaymentError::new(field, fault)))?;
         }

@@ -9,7 +9,7 @@ use crate::amount::parse_payment_amount;
 use crate::{
     AmountError, Currency, CurrencyError, DateError, GUARANTEED_PARTY_COUNT,
     MAX_SCREENING_KEY_COUNT, MemberDirectory, PartyKind, Payment, PaymentKeys, SettlementDate,
-    SizeClass, TransactionKind,
+    SizeClass, TransactionKind, is_placeholder, is_spreadsheet_error,
 };
 
 /// The most characters in a `payment_id`.
@@ -78,6 +78,10 @@ pub struct PaymentRecord {
     /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub message_references: String,
+    /// How earlier releases read the payment's file, as `curlew validate` prints it. The gateway recognizes their
+    /// payment by it. It is neither screened nor part of the content.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub former_fields: String,
     /// Makes the payment a return: the `payment_id` under which `counterparty` sent the payment that is
     /// returned. It is part of the content, and only the advice shows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -124,6 +128,12 @@ pub enum PaymentFault {
     /// The reader of a payments file would remove characters of the payment id.
     #[error("starts or ends with whitespace, or starts with the apostrophe that escapes a formula")]
     PaddedId,
+    /// The reader of a payments file would remove the first character of the payment id.
+    #[error("starts with a byte order mark (U+FEFF), expected the id without it")]
+    MarkedId,
+    /// An export has written the payment id for an absent value, so it may stand for several payments.
+    #[error("is a spreadsheet's error value or a placeholder, expected an id that is unique")]
+    PlaceholderId,
     /// The member is not in the directory or policy.
     #[error("is not a member of the network")]
     UnknownMember,
@@ -326,8 +336,21 @@ fn check_id_syntax(payment_id: &str) -> Result<(), PaymentError> {
     }
 }
 
+/// Refuses an `id` that an earlier payment may have, and no new one may.
+pub(crate) fn check_new_id(id: &str) -> Result<(), PaymentError> {
+    check_id_padding(id)?;
+    let fault = if id.starts_with('\u{feff}') {
+        PaymentFault::MarkedId
+    } else if is_spreadsheet_error(id) || (is_placeholder(id) && id.contains(char::is_alphabetic)) {
+        PaymentFault::PlaceholderId
+    } else {
+        return Ok(());
+    };
+    Err(PaymentError::new("payment_id", fault))
+}
+
 /// Refuses an `id` that would be another id in a file.
-pub(crate) fn check_id_padding(id: &str) -> Result<(), PaymentError> {
+fn check_id_padding(id: &str) -> Result<(), PaymentError> {
     let is_escaped =
         id.starts_with('\'') && id.trim_start_matches('\'').starts_with(['=', '+', '-', '@']);
     match id.trim() != id || is_escaped {

@@ -35,7 +35,7 @@ pub fn format_former_fields(record: &PaymentRecord, former_records: &[PaymentRec
 
 /// Returns the former records of `record` that `cell` describes. A row that was edited in a differing
 /// field, such as a copy with another `payment_id`, is another payment and has none.
-pub(crate) fn parse_former_fields(
+pub fn parse_former_fields(
     cell: &str,
     record: &PaymentRecord,
 ) -> Result<Vec<PaymentRecord>, InputError> {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use curlew_rules::{
     MAX_PARTY_LENGTH, PaymentError, PaymentFault, PaymentRecord, ValidatedFields, contains_iban,
-    is_placeholder, is_rounded_number, is_screened,
+    is_placeholder, is_rounded_number, is_screened, is_spreadsheet_error,
 };
 
 use super::list_cells::{find_wrapped_values, split_unquoted_values, split_values};
@@ -223,6 +223,7 @@ impl RowConverter {
             message_references: unescape_spreadsheet_text(row.get(self.references_index))
                 .to_owned(),
             original_payment_id: parse_original_id(row.get(self.original_id_index))?,
+            former_fields: String::new(),
             allow_larger_size_class: false,
         };
         // A line break may separate two values or wrap one, so both readings are screened.
@@ -297,6 +298,10 @@ fn parse_original_id(cell: &str) -> Result<Option<String>, InputError> {
     if is_rounded_number(cell) {
         return Err(InputError::new(ROUNDED_NUMBER).with_field(ORIGINAL_ID_COLUMN));
     }
+    if is_spreadsheet_error(cell) {
+        let cause = "is a spreadsheet's error value, expected a payment_id or an empty cell";
+        return Err(InputError::new(cause).with_field(ORIGINAL_ID_COLUMN));
+    }
     Ok((!is_placeholder(cell)).then(|| cell.to_owned()))
 }
 
@@ -309,10 +314,13 @@ fn is_rounded_cell(field: &str, cell: &str) -> bool {
 }
 
 /// Validates a file's `record` as a new payment. Unlike the API, it refuses a `payment_id` that is a
-/// rounded number, which may stand for several payments.
+/// rounded number or only punctuation, which may stand for several payments.
 pub fn validate_new_row(record: &PaymentRecord) -> Result<ValidatedFields, PaymentError> {
     if is_rounded_number(&record.payment_id) {
         return Err(PaymentError::new("payment_id", PaymentFault::RoundedNumber));
+    }
+    if !record.payment_id.is_empty() && is_placeholder(&record.payment_id) {
+        return Err(PaymentError::new("payment_id", PaymentFault::PlaceholderId));
     }
     record.validate()
 }

@@ -9,9 +9,10 @@ use curlew_api::{
 use curlew_rules::{KeyEncoding, MemberId, PaymentError, PaymentFault, Policy, SanctionsMatch};
 
 use crate::body::PaymentBody;
+use crate::compat::{Resolution, restore_items};
 use crate::error::ApiError;
 use crate::gateway::Gateway;
-use crate::messages::{Transaction, parse_messages};
+use crate::messages::parse_messages;
 use crate::parsing::{MalformedPayment, RecordList, parse_payments};
 use crate::{
     ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, RequestWork, Submission,
@@ -62,6 +63,8 @@ struct ValidatedItems {
     matches: BTreeMap<usize, SanctionsMatch>,
     /// The index in the request of each of `payments`.
     indices: Vec<usize>,
+    /// See [`Resolution::marked_indices`].
+    marked_indices: Vec<usize>,
     payment_ids: Vec<String>,
     is_array: bool,
 }
@@ -105,11 +108,15 @@ async fn admit_by_present_view<B: GatewayBackend>(
     let readiness = gateway.backend.get_policy();
     let (policy_version, policy) = readiness.clone().ok().unzip();
     let items = prepare_items(gateway, body, policy, query, is_streamed).await;
-    let ValidatedItems { mut payments, mut rejections, matches, indices, payment_ids, is_array } =
-        items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
-    if payments.iter().any(|it| !it.former_ids.is_empty()) {
-        gateway.await_backend(gateway.backend.resolve_former_ids(&payments)).await?;
-    }
+    let ValidatedItems {
+        mut payments,
+        mut rejections,
+        matches,
+        indices,
+        marked_indices,
+        payment_ids,
+        is_array,
+    } = items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
     apply_reference_checks(gateway, &mut payments).await?;
     let errors = (indices.into_iter().zip(&payments))
         .filter_map(|(index, payment)| Some((index, payment.error.clone()?)));
@@ -126,20 +133,26 @@ async fn admit_by_present_view<B: GatewayBackend>(
         readiness?;
     }
     let mut submission = submission?;
-    submission.insert_refusals(rejections.keys().map(|&it| (it, RefusalReason::InvalidPayment)));
-    for (index, state) in submission.states.iter_mut().enumerate() {
+    submission.insert_refusals(rejections.iter().map(|(&index, error)| match error.get_kind() {
+        ProblemKind::PaymentConflict => (index, RefusalReason::PaymentConflict),
+        _ => (index, RefusalReason::InvalidPayment),
+    }));
+    submission.marked_indices.extend(marked_indices);
+    for (index, state) in submission.states.iter().enumerate() {
         let error = match state.get_refusal_reason() {
+            _ if rejections.contains_key(&index) => None,
+            Some(RefusalReason::PaymentConflict)
+                if submission.lost_key_indices.contains(&index) =>
+            {
+                Some(BackendError::LostKey)
+            }
             Some(RefusalReason::PaymentConflict) => Some(BackendError::Conflict),
             Some(RefusalReason::InvalidPayment) => errors.remove(&index),
             _ => None,
         };
-        match error {
-            // The return is new, and may be valid.
-            Some(error @ BackendError::Unavailable(_)) => return Err(error.into()),
-            Some(BackendError::FormerId(_)) => {
-                *state = PaymentState::Refused(RefusalReason::PaymentConflict);
-            }
-            _ => {}
+        // The return is new, and may be valid.
+        if let Some(error @ BackendError::Unavailable(_)) = error {
+            return Err(error.into());
         }
         rejections.extend(error.map(|error| (index, error.into())));
     }
@@ -152,7 +165,7 @@ pub(super) async fn apply_reference_checks<B: GatewayBackend>(
     gateway: &Gateway<B>,
     payments: &mut [NewPayment],
 ) -> Result<(), BackendError> {
-    if payments.iter().all(|it| it.original_payment_id.is_none() && it.former_ids.is_empty()) {
+    if payments.iter().all(|it| it.original_payment_id.is_none()) {
         return Ok(());
     }
     for (index, error) in gateway.await_backend(gateway.backend.check_references(payments)).await? {
@@ -179,28 +192,35 @@ async fn prepare_items<B: GatewayBackend>(
         matches!(&*body, PaymentBody::Json(json) if json.text.len() <= MAX_INLINE_BODY_BYTES);
     let (gateway, encoding) = (gateway.clone(), gateway.backend.get_key_encoding());
     let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
-    let parse = move || parse_transactions(&state.config, &body);
-    let validate = move |item: Result<Transaction, MalformedPayment>| {
-        let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.0.payment_id);
+    let parse = move || parse_transactions(&state, &body);
+    let RecordList { mut records, is_array } =
+        if is_small { parse() } else { work.run_step(parse).await? }?;
+    let Resolution { errors, marked_indices } =
+        restore_items(&gateway, &mut records, |it| it.as_mut().ok()).await?;
+    for (index, error) in errors {
+        let payment_id =
+            records[index].as_ref().map(|it| it.payment_id.clone()).unwrap_or_default();
+        records[index] = Err(MalformedPayment { payment_id, error });
+    }
+    let validate = move |item: Result<PaymentRecord, MalformedPayment>| {
+        let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.payment_id);
         let payment_id = (!is_streamed).then(|| payment_id.clone());
-        let validate_transaction = |(mut record, former_ids): Transaction| {
+        let validate_transaction = |mut record: PaymentRecord| {
             record.allow_larger_size_class |= query.allow_larger_size_class;
             let policy = policy.as_deref();
             let new = validate_payment(&gateway.config, policy, encoding, &record)?;
             let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
             let class = failed_policy.and_then(|policy| record.classify_match(policy));
-            Ok((NewPayment { former_ids, ..new }, class))
+            Ok((new, class))
         };
         (payment_id, item.map_err(|it| it.error).and_then(validate_transaction))
     };
-    let RecordList { records, is_array } =
-        if is_small { parse() } else { work.run_step(parse).await? }?;
     let results = match is_small {
         true => records.into_iter().map(validate).collect(),
         false => work.map_items(records, validate).await?,
     };
     let payments = Vec::with_capacity(results.len());
-    let mut items = ValidatedItems { payments, is_array, ..Default::default() };
+    let mut items = ValidatedItems { payments, is_array, marked_indices, ..Default::default() };
     for (index, (payment_id, result)) in results.into_iter().enumerate() {
         items.payment_ids.extend(payment_id);
         match result {
@@ -215,21 +235,18 @@ async fn prepare_items<B: GatewayBackend>(
     Ok(items)
 }
 
-fn parse_transactions(
-    config: &ApiConfig,
+fn parse_transactions<B: GatewayBackend>(
+    gateway: &Gateway<B>,
     body: &PaymentBody,
-) -> Result<RecordList<Result<Transaction, MalformedPayment>>, ApiError> {
-    Ok(match body {
-        PaymentBody::Json(body) => {
-            let RecordList { records, is_array } = parse_payments(&body.text)?;
-            let records = records.into_iter().map(|item| Ok((item?, Vec::new()))).collect();
-            RecordList { records, is_array }
-        }
+) -> Result<RecordList<Result<PaymentRecord, MalformedPayment>>, ApiError> {
+    match body {
+        PaymentBody::Json(body) => parse_payments(&body.text),
         PaymentBody::Xml(body) => {
-            let records = parse_messages(config, body)?.into_iter().map(Ok).collect();
-            RecordList { records, is_array: true }
+            let records =
+                parse_messages(&gateway.config, body, gateway.backend.has_earlier_payments())?;
+            Ok(RecordList { records: records.into_iter().map(Ok).collect(), is_array: true })
         }
-    })
+    }
 }
 
 pub(super) fn validate_payment(
@@ -267,7 +284,6 @@ pub(super) fn convert_own_payment(
         address_lines: record.address_lines.clone(),
         payment,
         original_payment_id: record.original_payment_id.clone(),
-        former_ids: Vec::new(),
         error: None,
     })
 }

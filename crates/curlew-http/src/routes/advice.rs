@@ -12,6 +12,7 @@ use curlew_api::{
 use super::admission::convert_own_payment;
 use super::{GatewayState, QueryResult};
 use crate::body::JsonBody;
+use crate::compat::restore_items;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::messages::parse_payment_records;
@@ -44,13 +45,17 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
 ) -> Result<Json<CreatedAdvices>, ApiError> {
     let body = gateway.body_reader.read_payments(request).await?;
     let Query(AdviceQuery { compact }) = query?;
+    let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
+    let parse_body =
+        move || parse_payment_records(&state.config, &body, state.backend.has_earlier_payments());
+    let mut items = work.run_step(parse_body).await??;
+    let resolution = restore_items(&gateway, &mut items.records, |it| it.as_mut().ok()).await?;
+    resolution.apply_errors(&mut items.records);
     let validate = |config: &ApiConfig, record: PaymentRecord| {
         let payment = convert_own_payment(config, &record)?;
         Ok((record, payment))
     };
-    let (work, body) = (RequestWork::for_body(body.count_bytes()), Arc::new(body));
-    let (items, payments) =
-        parse_items(&gateway, work, &body, parse_payment_records, |it| it, validate).await?;
+    let (items, payments) = validate_items(&gateway, work, items, |it| it, validate).await?;
     let certificate_bytes = if compact { 0 } else { payments.len() * CERTIFICATE_BYTES };
     let _permit = gateway.response_memory.reserve_with_headroom(certificate_bytes)?;
     let mut proofs =
@@ -235,8 +240,23 @@ async fn parse_items<
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
     let (state, body) = (gateway.clone(), body.clone());
-    let RecordList { records, is_array } =
-        work.run_step(move || parse_body(&state.config, &body)).await??;
+    let items = work.run_step(move || parse_body(&state.config, &body)).await??;
+    validate_items(gateway, work, items, get_payment, validate).await
+}
+
+/// The part of [`parse_items`] that follows `parse_body`.
+async fn validate_items<
+    B: GatewayBackend,
+    T: Send + 'static,
+    Context: Send + 'static,
+    Input: Send + 'static,
+>(
+    gateway: &Arc<Gateway<B>>,
+    mut work: RequestWork,
+    RecordList { records, is_array }: RecordList<Result<T, ApiError>>,
+    get_payment: fn(&T) -> &PaymentRecord,
+    validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
+) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
     let names = Vec::from_iter(
         records.iter().flatten().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
     );

@@ -60,7 +60,7 @@ async fn check_body<B: GatewayBackend>(
     let encoding = gateway.backend.get_key_encoding();
     let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
     // The memory of `body` stays reserved until the items are checked.
-    let parse = move || (parse_payment_records(&state.config, &body), body);
+    let parse = move || (parse_payment_records(&state.config, &body, false), body);
     let (list, _body) = work.run_step(parse).await?;
     let RecordList { records, is_array } = list?;
     let check = move |item: Result<PaymentRecord, ApiError>| {

@@ -16,7 +16,7 @@ use curlew_api::{
 
 use super::admission::{Admission, admit_payments};
 use super::progress::Progress;
-use super::selectors::{compare_records, read_selectors};
+use super::selectors::{compare_records, read_selectors, restore_selectors};
 use super::{GatewayState, QueryResult};
 use crate::body::is_media_type;
 use crate::error::{ApiError, describe_outcomes};
@@ -147,7 +147,8 @@ pub(crate) async fn look_up_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     request: Request,
 ) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
-    let items = read_selectors(&gateway, request).await?;
+    let mut items = read_selectors(&gateway, request).await?;
+    restore_selectors(&gateway, &mut items).await?;
     let payment_ids = items.iter().flatten().map(|it| it.get_payment_id().to_owned()).collect();
     // A client looks up the invalid rows of a submission, which must stay hidden.
     let (view, lookups) = find_payments(&gateway, payment_ids, RecencyQuery::Periodic).await?;

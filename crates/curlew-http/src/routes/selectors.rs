@@ -7,6 +7,7 @@ use curlew_api::{PaymentRecord, PaymentSelector};
 use serde_json::value::RawValue;
 
 use super::admission::convert_own_payment;
+use crate::compat::restore_items;
 use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::parsing::{parse_document, parse_independent_records};
@@ -31,8 +32,21 @@ pub(super) async fn read_selectors<B>(
     work.run_step(parse_body).await?
 }
 
+/// Makes each of `items` with content name the payment that an earlier release accepted for it.
+pub(super) async fn restore_selectors<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    items: &mut [Result<PaymentSelector, ApiError>],
+) -> Result<(), ApiError> {
+    let resolution = restore_items(gateway, items, |item| match item {
+        Ok(PaymentSelector::Content(record)) => Some(record),
+        _ => None,
+    });
+    resolution.await?.apply_errors(items);
+    Ok(())
+}
+
 /// Returns the result of [`GatewayBackend::compare_payments`] for each of `records`, or why it is invalid.
-pub(super) async fn compare_records<B: GatewayBackend>(
+pub(crate) async fn compare_records<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
     records: Vec<PaymentRecord>,
 ) -> Result<Vec<Result<bool, ApiError>>, ApiError> {

@@ -5,15 +5,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Query, Request, State};
 use curlew_api::{Finality, ItemOutcome, PaymentSelector, PaymentState, VoidQuery, VoidResult};
-use curlew_rules::check_payment_id;
+use curlew_rules::{check_payment_id, is_uetr_id};
 use tokio::time::{Instant, timeout_at};
 
 use super::payments::parse_wait_timeout;
-use super::selectors::{compare_records, read_selectors};
+use super::selectors::{compare_records, read_selectors, restore_selectors};
 use super::{GatewayState, QueryResult};
-use crate::GatewayBackend;
 use crate::error::{ApiError, describe_outcomes};
 use crate::openapi::VoidResults;
+use crate::{BackendError, GatewayBackend};
 
 /// The longest time between two steps. Another process can own an id, and get a block later than this one.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,10 +32,15 @@ pub(crate) async fn void_payments<B: GatewayBackend>(
     query: QueryResult<VoidQuery>,
     request: Request,
 ) -> Result<Json<Vec<ItemOutcome<VoidResult>>>, ApiError> {
-    let items = read_selectors(&gateway, request).await?;
+    let mut items = read_selectors(&gateway, request).await?;
     let Query(query) = query?;
     let deadline = Instant::now() + parse_wait_timeout(query.timeout_ms)?;
-    let (mut records, mut indices) = (Vec::new(), Vec::new());
+    if items.iter().any(|it| matches!(it, Ok(PaymentSelector::Content(_)))) {
+        // A gateway that is catching up may not know the other payment yet.
+        gateway.backend.get_policy()?;
+    }
+    restore_selectors(&gateway, &mut items).await?;
+    let (mut records, mut indices, mut uetr_indices) = (Vec::new(), Vec::new(), Vec::new());
     let mut results = Vec::from_iter(items.into_iter().enumerate().map(|(index, item)| {
         let selector = item?;
         let payment_id = selector.get_payment_id().to_owned();
@@ -43,12 +48,12 @@ pub(crate) async fn void_payments<B: GatewayBackend>(
         if let PaymentSelector::Content(record) = selector {
             records.push(*record);
             indices.push(index);
+        } else if is_uetr_id(&payment_id) && gateway.backend.has_earlier_payments() {
+            uetr_indices.push(index);
         }
         Ok(VoidResult::new(payment_id, PaymentState::Pending))
     }));
     if !records.is_empty() {
-        // A gateway that is catching up may not know the other payment yet.
-        gateway.backend.get_policy()?;
         let names = Vec::from_iter(records.iter().map(|it| &*it.counterparty));
         gateway.wait_for_members(&names).await?;
     }
@@ -76,6 +81,12 @@ pub(crate) async fn void_payments<B: GatewayBackend>(
             break;
         }
         let _ = timeout_at(deadline.min(Instant::now() + STEP_INTERVAL), changes.changed()).await;
+    }
+    let is_unused = |it: &VoidResult| it.finality == Finality::Voided && it.position.is_none();
+    for index in uetr_indices {
+        if results[index].as_ref().is_ok_and(is_unused) {
+            results[index] = Err(BackendError::UnresolvedUetr.into());
+        }
     }
     Ok(Json(describe_outcomes(results)))
 }

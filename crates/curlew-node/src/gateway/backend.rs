@@ -223,20 +223,23 @@ impl GatewayBackend for Backend {
         self.driver.changes.clone()
     }
 
-    async fn resolve_former_ids(&self, payments: &[NewPayment]) -> Result<(), BackendError> {
-        let ids = Vec::from_iter(payments.iter().flat_map(|new| &new.former_ids));
-        let derive_subject =
-            |id: &&String| Subject(derive_id_tag(&self.identity.network, &self.keys, id));
-        self.resolve_subjects(ids.iter().map(derive_subject)).await
+    fn has_earlier_payments(&self) -> bool {
+        self.driver.get_network().get_first_position(curlew_messages::ProtocolVersion::V4)
+            != Some(0)
+    }
+
+    async fn find_attempts(
+        &self,
+        payment_ids: &[&str],
+    ) -> Result<Vec<Option<curlew_http::KnownAttempt>>, BackendError> {
+        former_payments::find_attempts(self, payment_ids).await
     }
 
     async fn check_references(
         &self,
         payments: &[NewPayment],
     ) -> Result<Vec<(usize, BackendError)>, BackendError> {
-        let mut errors = super::returns::check_returns(self, payments).await?;
-        errors.extend(former_payments::find_former_ids(self, payments).await?);
-        Ok(errors)
+        super::returns::check_returns(self, payments).await
     }
 
     async fn submit_payments(
@@ -279,7 +282,9 @@ impl GatewayBackend for Backend {
         if needs_disk {
             prefetch.await?;
         }
+        let lost_key_indices = super::comparison::find_lost_keys(self, &payments).await?;
         let mut submission = self.execute_payments(payments).await?;
+        submission.lost_key_indices = lost_key_indices;
         submission
             .insert_refusals(conflicts.into_iter().map(|it| (it, RefusalReason::PaymentConflict)));
         Ok(former_payments::mark_results(self, submission, possible_resends))

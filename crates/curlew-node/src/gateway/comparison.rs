@@ -1,5 +1,7 @@
 //! Compares payments with those that have their ids, and queues none.
 
+use std::collections::BTreeSet;
+
 use curlew_gateway::{ContentMatch, TaggedPayment};
 use curlew_http::{BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::Index;
@@ -57,4 +59,23 @@ pub(super) async fn compare_payments(
         Ok(content_match == ContentMatch::Equal)
     });
     Ok(results.collect())
+}
+
+/// See [`curlew_http::Submission::lost_key_indices`].
+pub(super) async fn find_lost_keys(
+    backend: &Backend,
+    payments: &[TaggedPayment],
+) -> Result<BTreeSet<usize>, BackendError> {
+    if backend.keys.lost.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let id_tags = Vec::from_iter(payments.iter().map(|it| it.id_tag));
+    let read_rows = |index: &Index| id_tags.into_iter().map(|it| index.get_payment(it)).collect();
+    let rows: Vec<_> = backend.read_index(read_rows).await?;
+    let has_lost_key = |&index: &usize| {
+        let error =
+            rows[index].as_ref().map(|row| explain_conflict(backend, &payments[index], row));
+        matches!(error, Some(BackendError::LostKey))
+    };
+    Ok((0..payments.len()).filter(has_lost_key).collect())
 }

@@ -189,8 +189,7 @@ pub async fn run_validate(arguments: ValidateArguments, format: Format) -> anyho
     });
     let summary = summary.await?;
     report_duplicates(&file, &summary);
-    // JSON is a body for the API, which has no former fields.
-    let has_former_fields = summary.needs_former_fields && format != Format::Json;
+    let has_former_fields = summary.needs_former_fields;
     let selection = [
         has_returns.into_inner(),
         has_references.into_inner() || has_former_fields,

@@ -335,3 +335,19 @@ fn refused_return_of_an_original_with_another_id_than_its_uetr_names_a_remedy_th
         .expect_error(&["release 0.3.0", "as OrgnlEndToEndId without OrgnlUETR and OrgnlMsgId"]);
     submit_pacs004(&cluster, "<OrgnlEndToEndId>M-1/E</OrgnlEndToEndId>").expect_success();
 }
+
+/// An advice has no `TxId`, so the receiver cannot tell the transactions of a message with one `EndToEndId` apart.
+#[test]
+#[should_panic(expected = "the return is refused")]
+fn known_issue_return_with_a_transaction_id_and_no_uetr_is_accepted() {
+    let cluster = start_cluster("");
+    let transfer = format_pacs008("M-1", 1, 9, DATE).replace("UETR", "TxId");
+    cluster.write_file("p.xml", transfer);
+    cluster.run_command("submit p.xml --wait").expect_success();
+    deliver_advices(&cluster, "p.xml", "k").expect_success();
+    let references = format_references("M-1", "E")
+        + "<OrgnlTxId>174c245f-2682-4291-ad67-2a41e530cd21</OrgnlTxId>";
+    let execution = submit_pacs004(&cluster, &references);
+    assert!(!execution.stderr.contains("several transactions"), "the return is refused");
+    execution.expect_success();
+}

@@ -163,13 +163,14 @@ fn payment_keeps_its_former_id_after_a_byte_order_mark_or_the_loss_of_its_key() 
             .write_payments("p.csv", &[format!("{id_cell},m01,m02,D,C,{amount},EUR,2027-01-07")]);
         cluster.run_command("submit p.csv --wait")
     };
-    // Inside quotes the mark is part of the id, as it was anywhere in release 0.2.0.
-    for (former_cell, cell) in [
+    // Inside quotes the mark is part of the id, which no new payment may have.
+    for (marked_cell, cell) in [
         ("\"\u{feff}a\"", "\u{feff}a"),
         ("\"\u{feff} b\"", "\u{feff} b "),
         ("\"\u{feff}\"\"c\"\"\"", "\u{feff}\"c\""),
     ] {
-        let expected = submit_row(former_cell, 7).expect_rows()[0]["position"].take();
+        submit_row(marked_cell, 7).expect_error(&["line 2", "byte order mark"]);
+        let expected = submit_row(cell, 7).expect_rows()[0]["position"].take();
         submit_row(cell, 8).expect_error(&["line 2", "other content"]);
         assert_eq!(submit_row(cell, 7).expect_rows()[0]["position"], expected);
         let table = cluster.run_offline("validate p.csv --output csv").expect_success();

@@ -1,6 +1,7 @@
 //! Starts the clusters that earlier releases filled, in `fixtures/`, under the current executable.
 
 mod address_lines;
+mod api_identity;
 mod converted_files;
 mod earlier_marks;
 mod fixture;

@@ -155,15 +155,8 @@ impl GatewayBackend for TestBackend {
         let payments = parts.map(|payment| {
             let payment_id =
                 format!("{:?}", (payment.currency, payment.settlement_date, payment.kind));
-            let (address_lines, original_payment_id, former_ids, error) = Default::default();
-            NewPayment {
-                payment_id,
-                payment,
-                address_lines,
-                original_payment_id,
-                former_ids,
-                error,
-            }
+            let (address_lines, original_payment_id, error) = Default::default();
+            NewPayment { payment_id, payment, address_lines, original_payment_id, error }
         });
         Ok((
             vec![Default::default(); statements.len()],

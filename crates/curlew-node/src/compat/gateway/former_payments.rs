@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use curlew_crypto::Digest;
 use curlew_gateway::TaggedPayment;
-use curlew_http::{BackendError, GatewayBackend, NewPayment, Submission};
+use curlew_http::{BackendError, GatewayBackend, KnownAttempt, NewPayment, Submission};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
+use curlew_indexer::subjects::Subject;
 use curlew_messages::ProtocolVersion;
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{Outcome, Payment, Policy, derive_party_keys, is_uetr_id};
@@ -69,36 +70,30 @@ pub(in crate::gateway) async fn find_possible_resends(
     backend.read_index(select_indices).await
 }
 
-/// Returns the index and the error of each of `payments` that may count already under one of its
-/// [`NewPayment::former_ids`]: that has an attempt of its date, which is not refused.
-pub(in crate::gateway) async fn find_former_ids(
+/// See [`GatewayBackend::find_attempts`].
+pub(in crate::gateway) async fn find_attempts(
     backend: &Backend,
-    payments: &[NewPayment],
-) -> Result<Vec<(usize, BackendError)>, BackendError> {
+    payment_ids: &[&str],
+) -> Result<Vec<Option<KnownAttempt>>, BackendError> {
     let network = backend.driver.get_network();
-    if network.get_first_position(ProtocolVersion::V4) == Some(0) {
-        return Ok(Vec::new());
-    }
-    let candidates = Vec::from_iter(payments.iter().enumerate().flat_map(|(index, new)| {
-        new.former_ids.iter().map(move |id| (index, id.clone(), new.payment.settlement_date))
-    }));
-    if candidates.is_empty() {
-        return Ok(Vec::new());
-    }
-    let keys = backend.keys.clone();
-    let select_known = move |store: &Index| {
-        let mut errors = Vec::new();
-        for (index, id, date) in candidates {
-            let row = store.get_payment(curlew_gateway::derive_id_tag(&network, &keys, &id))?;
-            let Some(row) = row.filter(|row| row.settlement_date == date) else { continue };
-            let state = store.get_batch(row.position)?.map(|it| it.get_state(row.position));
-            if state.and_then(|it| it.get_refusal_reason()).is_none() {
-                errors.push((index, BackendError::FormerId(id)));
-            }
-        }
-        Ok(errors)
+    let derive_tag = |id: &&str| curlew_gateway::derive_id_tag(&network, &backend.keys, id);
+    let id_tags = Vec::from_iter(payment_ids.iter().map(derive_tag));
+    backend.resolve_subjects(id_tags.iter().copied().map(Subject)).await?;
+    let first_position = network.get_first_position(ProtocolVersion::V4);
+    let read_attempts = move |index: &Index| {
+        index.prefetch_payments(&id_tags)?;
+        let read_attempt = |id_tag| {
+            let Some(row) = index.get_payment(id_tag)? else { return Ok(None) };
+            let state = index.get_batch(row.position)?.map(|it| it.get_state(row.position));
+            Ok(state.and_then(|it| it.get_refusal_reason()).is_none().then(|| KnownAttempt {
+                settlement_date: row.settlement_date,
+                lacks_references: network.may_precede_upgrade(row.position),
+                lacks_address_words: first_position.is_none_or(|first| row.position < first),
+            }))
+        };
+        id_tags.into_iter().map(read_attempt).collect()
     };
-    backend.read_index(select_known).await
+    backend.read_index(read_attempts).await
 }
 
 /// Marks the `possible_resends` of `submission`, and its repetitions of payments of releases up to 0.2.0.

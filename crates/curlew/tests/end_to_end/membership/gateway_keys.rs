@@ -63,7 +63,7 @@ fn payments_need_the_key_of_their_session_and_survive_rotations_and_an_empty_dis
     for command in ["submit", "advice create"] {
         run_on_payment(command, ("c", 8), 5).expect_error(&["other content"]);
     }
-    for command in ["lookup", "void"] {
+    for command in ["submit", "lookup", "void"] {
         run_on_payment(command, ("c", 8), 5).expect_error(&["lost key"]);
     }
     run_on_payment("advice create", ("e", 8), 5).expect_error(&["under any key"]);
