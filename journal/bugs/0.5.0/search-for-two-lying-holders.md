@@ -15,6 +15,8 @@ The ledger tries them in the order of their ids, so the earlier seeds had passed
 
 **Fix.** From version 5 on, the committee runs one more zero test for each pair of firms, unless exactly one firm explains the fault. Differences of runs depend only on the errors.
 
+The first version named all firms if that test found none, and so dropped what the earlier tests had shown about a liar that falsifies one run. `mismatch_that_frames_honest_firms_costs_only_attempts` caught it.
+
 **Cost.** 8 more rounds in such a failed attempt, and none in others. A sole liar in the sixth seat now takes the exclusion of one honest holder too, in place of up to 6 futile attempts.
 
 **Test.** That test, now with 42 seeds in place of 6.

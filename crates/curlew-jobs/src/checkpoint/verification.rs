@@ -124,11 +124,12 @@ pub(super) async fn check_runs<E: Exchange>(
     if !dealers.is_empty() {
         return Err(Fault::Failed(Failure::Suspects(dealers)));
     }
-    let firms = match firms.len() != 1 && protocol.locates_inconsistent_holders {
+    let holders = match firms.len() != 1 && protocol.locates_inconsistent_holders {
         true => list_influential_firms(session, quorums, &runs).await?,
-        false => firms,
+        false => Vec::new(),
     };
-    Err(Fault::Failed(Failure::Runs(if firms.is_empty() { quorums.firms.clone() } else { firms })))
+    let suspects = [holders, firms].into_iter().find(|it| !it.is_empty());
+    Err(Fault::Failed(Failure::Runs(suspects.unwrap_or_else(|| quorums.firms.clone()))))
 }
 
 /// Returns the firms whose absence changes the `runs` in another way than that of any other firm. They hold the
