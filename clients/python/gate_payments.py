@@ -101,7 +101,12 @@ def gate_payment(
         # The content keeps the void from ending another payment with this id.
         [outcome] = client.void_payments([decided_payment])
         if problem := outcome.get("problem"):
-            journal.remove_entry(payment_id)
+            # After any other problem the payment may count, so the next run repeats the void.
+            if problem["type"] in (
+                "/problems/payment-conflict",
+                "/problems/invalid-payment",
+            ):
+                journal.remove_entry(payment_id)
             return reject_payment(payment, problem)
         decision = "withhold" if outcome["result"]["finality"] == "voided" else "counts"
         journal.record_void(payment_id, decision)
@@ -135,7 +140,7 @@ def close_day(client: Client, statement: StatementRecord) -> None:
                 f"{check['expected_closing_balance']}; nothing is filed. Compare "
                 f"`curlew day totals {day}` with the books and --received, and run this again"
             )
-        if check.get("matches_previous_closing") is False:
+        if check.get("differs_from_previous_closing"):
             raise SystemExit(
                 "the opening balance is not the previous closing balance; nothing is filed"
             )

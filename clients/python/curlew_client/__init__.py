@@ -143,17 +143,22 @@ class Client:
             result = outcome.get("result")
             return result["finality"] != "voidable" if result else _has_outcome(outcome)
 
-        target = f"/v1/payments/void?timeout_ms={_WAIT_MS}"
-        loop = RetryLoop(
-            self._transport, _WRITE_SILENCE_S, self.timeout_s, is_urgent=True
-        )
-        return _update_results(loop, target, payment_ids, [], has_ended)
+        def send_voids(items: Sequence[object]) -> list[Any]:
+            target = f"/v1/payments/void?timeout_ms={_WAIT_MS}"
+            loop = RetryLoop(
+                self._transport, _WRITE_SILENCE_S, self.timeout_s, is_urgent=True
+            )
+            return _update_results(loop, target, items, [], has_ended)
+
+        return self._send_selectors(payment_ids, send_voids)
 
     def look_up_payments(
         self, payment_ids: Sequence[str | schemas.PaymentRecord]
     ) -> list[schemas.PaymentLookupOutcome]:
         """Return the current state of each id, or of each payment as in `void_payments`."""
-        return self._send_items("/v1/payments/lookup", payment_ids)
+        return self._send_selectors(
+            payment_ids, lambda items: self._send_items("/v1/payments/lookup", items)
+        )
 
     def create_advices(
         self, payments: Sequence[schemas.PaymentRecord]
@@ -270,6 +275,74 @@ class Client:
         if timeout_s is None:
             return RetryLoop(self._transport, silence_s, self.timeout_s)
         return RetryLoop(self._transport, silence_s, timeout_s, is_strict=True)
+
+    def _send_selectors(
+        self,
+        selectors: Sequence[str | schemas.PaymentRecord],
+        send_items: Callable[[Sequence[object]], list[Any]],
+    ) -> list[Any]:
+        """Call `send_items`, and again with ids if a process of release 0.4.0 rejects whole payments."""
+        outcomes = send_items(selectors)
+        payments = {
+            index: selector
+            for index, selector in enumerate(selectors)
+            if isinstance(selector, dict)
+            and "payment_id" in selector
+            and outcomes[index].get("problem", {}).get("type")
+            == "/problems/malformed-request"
+        }
+        for index, problem in self._find_conflicts(payments).items():
+            outcomes[index] = {"problem": {**problem, "index": index}}
+            del payments[index]
+        payment_ids = [payment["payment_id"] for payment in payments.values()]
+        for index, outcome in zip(payments, send_items(payment_ids), strict=True):
+            if "index" in outcome.get("problem", {}):
+                outcome["problem"]["index"] = index
+            outcomes[index] = outcome
+        return outcomes
+
+    def _find_conflicts(
+        self, payments: dict[int, schemas.PaymentRecord]
+    ) -> dict[int, schemas.Problem]:
+        """Return the problem of each of `payments` whose id is accepted with other content.
+
+        An acceptance is final, so the submission that compares the content queues nothing.
+        """
+
+        def is_accepted(outcome: Any) -> bool:
+            if problem := outcome.get("problem"):
+                return bool(
+                    problem["status"] == 503 and problem.get("field") == "verdicts"
+                )
+            return outcome["result"].get("position") is not None
+
+        lookups = _update_results(
+            self._create_loop(_READ_SILENCE_S),
+            "/v1/payments/lookup",
+            [payment["payment_id"] for payment in payments.values()],
+            [],
+            lambda outcome: is_accepted(outcome) or _has_outcome(outcome),
+            is_read=True,
+        )
+        # Release 0.4.0 refuses `other_address_lines`, which are no part of the content.
+        records = {
+            index: {
+                name: it
+                for name, it in payments[index].items()
+                if name != "other_address_lines"
+            }
+            for index, lookup in zip(payments, lookups, strict=True)
+            if is_accepted(lookup)
+        }
+        loop = self._create_loop(_WRITE_SILENCE_S)
+        results = _update_results(
+            loop, "/v1/payments?wait=none", list(records.values()), [], _has_outcome
+        )
+        return {
+            index: result["problem"]
+            for index, result in zip(records, results, strict=True)
+            if result.get("problem")
+        }
 
     def _send_items(
         self,

@@ -153,6 +153,36 @@ class ClientTest(unittest.TestCase):
             )
             self.assertEqual(gate_payment(client, PAYMENTS[0], 0), expected)
 
+    def test_process_that_takes_only_ids_gets_those_without_a_conflict(self) -> None:
+        malformed = {"problem": {"type": "/problems/malformed-request", "status": 400}}
+        conflict = {"type": "/problems/payment-conflict", "status": 409}
+        accepted = {"result": {"status": "accepted", "position": 0}}
+        voided = {"result": {"finality": "voided"}}
+        payments: list[Any] = [
+            {"payment_id": name, "other_address_lines": ["Quay 1"]} for name in "abcd"
+        ]
+        for method_name in ["void_payments", "look_up_payments"]:
+            client = self.start_client(
+                Response([voided, *[malformed] * 4]),
+                Response(
+                    [
+                        accepted,
+                        accepted,
+                        {"problem": {"status": 404}},
+                        {"problem": {"status": 503, "field": "verdicts"}},
+                    ]
+                ),
+                Response([PASSED, {"problem": {**conflict, "index": 1}}, PASSED]),
+                Response([voided] * 3),
+            )
+            self.assertEqual(
+                getattr(client, method_name)(["id", *payments]),
+                [voided, voided, {"problem": {**conflict, "index": 2}}, voided, voided],
+            )
+            bodies = [json.loads(request[2]) for request in self.list_requests()[1:]]
+            compared = [{"payment_id": name} for name in "abd"]
+            self.assertEqual(bodies, [list("abcd"), compared, list("acd")])
+
     def test_void_without_a_result_is_an_error(self) -> None:
         client = self.start_client(create_void_response("voidable"))
         client.timeout_s = 0

@@ -157,6 +157,33 @@ class GatePaymentsTest(unittest.TestCase):
             (gateway.statements, self.list_released_ids()), ([], ["a", "b"])
         )
 
+    def test_nothing_is_filed_with_another_opening_balance(self) -> None:
+        gateway = Gateway()
+        check = {"matches_totals": True, "differs_from_previous_closing": True}
+        with (
+            mock.patch.object(gateway, "send_request", return_value=check),
+            self.assertRaisesRegex(SystemExit, "not the previous closing balance"),
+        ):
+            self.run_example(gateway, [create_payment("a", 1)])
+        self.assertEqual(gateway.statements, [])
+
+    def test_failed_void_is_repeated_unless_its_payment_cannot_count(self) -> None:
+        for kind, expected_ids in [
+            ("malformed-request", {"late"}),
+            ("payment-conflict", set()),
+            ("invalid-payment", set()),
+        ]:
+            self.setUp()
+            gateway, payments = Gateway(), [create_payment("late", 1)]
+            outcomes = [{"problem": {"type": f"/problems/{kind}", "detail": kind}}]
+            with (
+                mock.patch.object(gateway, "void_payments", return_value=outcomes),
+                self.assertRaisesRegex(SystemExit, "rejected payments: 1"),
+            ):
+                self.run_example(gateway, payments)
+            self.run_example(gateway, payments)
+            self.assertEqual(gateway.voided_ids, expected_ids, kind)
+
     def test_refused_statement_is_an_error(self) -> None:
         gateway = Gateway()
         refusal = [{"status": "refused", "reason": "day_closed"}]
