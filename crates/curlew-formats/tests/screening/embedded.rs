@@ -244,6 +244,22 @@ fn is_found_by_reaudit(listed: &str, value: &str, free_count: usize) -> bool {
     })
 }
 
+/// A full class has one key for all unlikely candidates, and this value has two.
+#[test]
+#[should_panic(expected = "the re-audit passes a listed BIC")]
+fn known_issue_reaudit_finds_an_unlikely_candidate_in_a_full_class() {
+    let before = build_policy(&read_list("# Nobody").unwrap());
+    for payment in build_payments("REFXEVLFRPPQQQQ REFXPLVRUMMQQQQ") {
+        let keys = before.pad_screening_keys(&payment, before.count_needed_keys(&payment));
+        for bic in ["XEVLFRPP", "XPLVRUMM"] {
+            let after = build_policy(&read_list(bic).unwrap());
+            assert!(after.has_listed_party(&payment), "the first verdict passes {bic}");
+            let is_found = keys.iter().any(|&key| after.is_listed(key));
+            assert!(is_found, "the re-audit passes a listed BIC");
+        }
+    }
+}
+
 #[test]
 fn one_unused_key_holds_the_likeliest_candidate() {
     for (listed, value) in [
