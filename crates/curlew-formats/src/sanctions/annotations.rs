@@ -144,9 +144,11 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let mut result = split_value(text);
     let identifiers = list_embedded_identifiers(text);
     // The groups of a printed IBAN or LEI are no values of their own.
+    let is_label_word = |word: &str| is_identifier_label(word) || is_name_label(word);
+    let has_no_name = |label: &str| label.split_whitespace().map(trim_word).all(is_label_word);
     let unlabeled_code = compact_identifier(&LABEL.replace(text, ""));
     if matches!(classify_identifier(&unlabeled_code), Some(Scheme::Iban | Scheme::Lei))
-        && LABEL.find(text).is_none_or(|label| is_label(label.as_str()))
+        && LABEL.find(text).is_none_or(|label| has_no_name(label.as_str()))
     {
         return result;
     }
@@ -191,7 +193,12 @@ pub(super) fn split_line(line: &str) -> LineValues {
         let word_count = words.len();
         while words.pop_if(|word| is_identifier_label(trim_word(word))).is_some() {}
         let name = words.join(" ");
-        if words.len() < word_count && LABEL.is_match(text) && is_name(&name) && !is_label(&name) {
+        // A company's name may contain a label, as in `Plover Inn Ltd`.
+        let is_party = match is_label(&name) {
+            true => words.last().is_some_and(|word| has_business_term(word)),
+            false => words.len() < word_count,
+        };
+        if is_party && LABEL.is_match(text) && is_name(&name) {
             result.possible_values.push(name);
         }
     }

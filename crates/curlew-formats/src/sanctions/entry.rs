@@ -78,6 +78,14 @@ pub(super) fn is_number(word: &str) -> bool {
     count_digits(word) >= MIN_NUMBER_DIGIT_COUNT && !is_date(word)
 }
 
+/// Whether `text` has a digit, and is no date, year or group of thousands.
+fn is_private_code(text: &str) -> bool {
+    match text.parse::<u32>() {
+        Ok(number) => text.len() > 4 || (text.len() == 4 && !(1900..2100).contains(&number)),
+        Err(_) => count_digits(text) > 0 && !is_date(text),
+    }
+}
+
 /// Returns the email addresses in `text`.
 pub(super) fn iter_email_addresses(text: &str) -> impl Iterator<Item = &str> {
     let words = text.split_whitespace().filter(|word| word.contains('@'));
@@ -221,10 +229,16 @@ impl Entry {
     /// Adds each value in the `cell` of a member's own list, even if it has the syntax of no identifier.
     pub(super) fn add_declared_identifiers(&mut self, cell: &str) {
         self.identifiers.push(cell.to_owned());
-        let parts =
-            cell.split([';', '|', ',', '\r', '\n', '\t']).flat_map(|part| part.split(" / "));
-        for part in parts.map(str::trim).filter(|part| !is_placeholder(part)) {
-            self.add_extracted_identifier(part, cell);
+        let values = cell.split([';', '|', '\r', '\n']).map(str::trim);
+        for value in values.filter(|value| !is_placeholder(value)) {
+            self.add_extracted_identifier(value, cell);
+            // These separators also precede a remark, such as `20095 Hamburg`.
+            let parts = value.split([',', '\t']).flat_map(|part| part.split(" / ")).map(str::trim);
+            for (index, part) in parts.enumerate() {
+                if is_private_code(part) && (index == 0 || !part.contains(' ')) {
+                    self.add_extracted_identifier(part, cell);
+                }
+            }
         }
         self.add_identifier(cell);
     }

@@ -3,9 +3,9 @@
 use std::sync::LazyLock;
 
 use curlew_rules::{is_common_word, is_identifier_label, list_embedded_identifiers};
-use regex::{Captures, Regex};
+use regex::{Captures, Match, Regex};
 
-use super::persons::{is_known_family_name, resembles_bic};
+use super::persons::{is_known_family_name, parse_given_names, resembles_bic};
 use crate::identifier::{compact_identifier, get_institution_bic};
 
 /// A shorter number that is cut from a longer word, or found in prose, is as likely a date or a postal code.
@@ -37,6 +37,21 @@ static CAPITALS: LazyLock<Regex> = LazyLock::new(|| {
 
 static SENTENCE_END: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\.\s+[\p{Lu}(][\p{Ll} ]").expect("valid pattern"));
+
+/// OFAC's reference to another entry, by its name in capitals.
+static LINKED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\blinked to:(?:\([^;:()]*\)|[^;:)\n])*").expect("valid pattern")
+});
+
+/// The label of a name, or the first part of a hyphenated one, at the end of a text.
+static NAME_PREFIX: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?:(?i:name|\balias|\b[af]\.?k\.?a\.?) ?[:=–—-] ?|\b(\p{Lu}\p{L}*)-)$")
+        .expect("valid pattern")
+});
+
+/// A comma and a capitalized word, which may be a given name.
+static WORD_AFTER_COMMA: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^,\s*(\p{Lu}\p{L}*)").expect("valid pattern"));
 
 static ALPHANUMERICS: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\p{L}\d]+:?").expect("valid pattern"));
@@ -90,11 +105,31 @@ fn remove_embedded_identifiers(text: &str) -> String {
     identifiers.iter().fold(text.to_owned(), |text, identifier| text.replace(identifier, ";"))
 }
 
+fn is_bank_label(word: &str) -> bool {
+    is_identifier_label(word) || word.eq_ignore_ascii_case("bank")
+}
+
+/// Whether the word between `before` and `after`, although it has the syntax of a BIC, is the family name
+/// in `FAMILY, Given`. With `has_label`, only a known given name shows that.
+fn is_inverted_family_name(before: &str, after: &str, has_label: bool) -> bool {
+    let previous_word = before.rsplit(|it: char| !it.is_alphabetic()).find(|it| !it.is_empty());
+    !previous_word.is_some_and(is_bank_label)
+        && WORD_AFTER_COMMA.captures(after).is_some_and(|word| {
+            get_institution_bic(&word[1]).is_none()
+                && (!has_label || parse_given_names(&word[1]).is_some())
+        })
+}
+
 /// Returns the BICs in `text`. A BIC has no check digits, so one of letters alone must differ from a word
 /// in capitals by its label, its spelling or its position.
 pub(super) fn find_bics(text: &str, kind: TextKind) -> Vec<FoundBic> {
     let text = &remove_embedded_identifiers(text);
     let label_ends = Vec::from_iter(BIC_LABEL.find_iter(text).map(|label| label.end()));
+    // A name ends at the label of a BIC.
+    let linked_names = Vec::from_iter(LINKED_NAME.find_iter(text).map(|name| {
+        let length = BIC_LABEL.find(name.as_str()).map(|label| label.start());
+        name.start()..name.start() + length.unwrap_or(name.len())
+    }));
     let mut bics = Vec::new();
     for &start in &label_ends {
         let Some(institution) = INSTITUTION.find(&text[start..]) else { continue };
@@ -142,18 +177,32 @@ pub(super) fn find_bics(text: &str, kind: TextKind) -> Vec<FoundBic> {
                 word.starts_with(char::is_uppercase)
                     && word.ends_with(char::is_alphabetic)
                     && word.chars().all(|it| it.is_alphabetic() || it == '-')
-                    && !is_identifier_label(word)
-                    && !word.eq_ignore_ascii_case("bank")
+                    && !is_bank_label(word)
                     && get_institution_bic(word).is_none()
             })
         };
-        let is_value = before.trim_end().ends_with([':', '=', '–', '—', '-']);
+        let has_name_prefix = || {
+            let is_name_part = |part: Match| !is_bank_label(part.as_str());
+            NAME_PREFIX.captures(before).is_some_and(|it| it.get(1).is_none_or(is_name_part))
+        };
+        let is_value = before.trim_end().ends_with([':', '=', '–', '—', '-']) && !has_name_prefix();
         let is_bic = match kind {
+            _ if !has_digit
+                && !code.ends_with("XXX")
+                && linked_names.iter().any(|name| name.contains(&word.start())) =>
+            {
+                false
+            }
             // `HIGH ST 12` has the groups of a BIC.
             _ if word.as_str().contains(' ') => has_label || (has_digit && count_digits(&code) < 2),
             _ if has_digit || code.ends_with("XXX") => true,
             _ if is_word => false,
             TextKind::Identifiers => true,
+            TextKind::Prose
+                if !resembles_bic(&code) && is_inverted_family_name(before, after, has_label) =>
+            {
+                false
+            }
             TextKind::Prose => {
                 has_label || ((is_value || resembles_bic(&code)) && !is_beside_name())
             }

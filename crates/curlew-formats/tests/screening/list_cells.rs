@@ -1,6 +1,6 @@
 //! Every part of a list's entry is listed or reported.
 
-use curlew_formats::{SanctionsList, read_exemptions};
+use curlew_formats::{SanctionsList, read_exemptions, read_sanctions};
 
 use super::{CSV_HEADER, assert_error, assert_matches, read_list, read_payment, write_file};
 
@@ -126,6 +126,78 @@ fn plain_line_lists_each_value() {
         ("770-708-3893", "7707083893"),
     ] {
         assert_matches(&read_list(line).unwrap(), expected, "");
+    }
+}
+
+#[test]
+fn name_before_the_label_of_an_identifier_is_listed() {
+    for name in [
+        "Acme Ltd",
+        "Ivo Plover",
+        "PLOVER LTD",
+        "Gazexampl",
+        "Plover Inn Ltd",
+        "Plover Dunlin Trading Ltd",
+    ] {
+        for (label, identifier) in [
+            ("IBAN:", "DE89370400440532013000"),
+            ("IBAN:", "GB29 NWBK 6016 1331 9268 19"),
+            ("account:", "NL91 ABNA 0417 1643 00"),
+            ("IBAN no.:", "DE89370400440532013000"),
+            ("LEI:", "5493001KJTIIGC8Y1R12"),
+            ("BIC:", "XBLKGB2L"),
+        ] {
+            let list = read_list(&format!("{name} {label} {identifier}")).unwrap();
+            assert_matches(&list, &format!("{name}|{identifier}"), "GB29 NWBK|NL91 ABNA");
+        }
+    }
+}
+
+#[test]
+fn remark_in_a_typed_cell_is_no_identifier() {
+    for (cell, listed, unlisted) in [
+        ("HRB 12345, Hamburg", "HRB 12345", "Hamburg"),
+        ("HRB 12345, 20095 Hamburg; 48213", "HRB 12345|48213", "20095 Hamburg|Hamburg"),
+        ("Passport 712345678, Germany, 2019, 01.02.2020", "712345678", "Germany|2019|01.02.2020"),
+        ("Reg. No. 2233445 / Cyprus", "2233445", "Cyprus"),
+        ("2233445\tCyprus", "2233445", "Cyprus"),
+        ("30,111,222", "30111222", "30|111|222"),
+        ("DE89370400440532013000, Plover Bank", "DE89370400440532013000", "Plover Bank"),
+        ("48213, Hamburg", "48213", "Hamburg"),
+        ("48213,48214 / acct-17", "48213|48214|acct-17", ""),
+        ("XPLVGB2L, XPLVFRPP", "XPLVGB2L|XPLVFRPP", ""),
+    ] {
+        let list = read_typed_rows(&format!("organization,Acme Ltd,,,\"{cell}\"")).unwrap();
+        assert_matches(&list, listed, unlisted);
+    }
+}
+
+#[test]
+fn name_of_a_related_party_is_no_bic() {
+    for (text, listed, unlisted) in [
+        ("(Linked To: KARIMOVA, Gulnara)", "", "Maria Karimova"),
+        ("(Linked To: TAJIDEEN, Kassim; Linked To: ANTONOVA)", "", "Tajideen Bello|Olga Antonova"),
+        ("Linked To: ZORNATZK, Ivo.", "", "ZORNATZK"),
+        ("SWIFT/BIC XPLVRUMM; Linked To: ANTONOVA.", "XPLVRUMM", "Olga Antonova"),
+        ("Linked To: ANTONOVA. Bank code: XPLVRUMM", "XPLVRUMM", "Olga Antonova"),
+        ("Linked To: PLOVER BANK, BIC XPLVRUMM and DEUTDEBE", "XPLVRUMM|DEUTDEBE", ""),
+        ("(Linked To: ACME (PVT) - ANTONOVA)", "", "Olga Antonova"),
+        ("Family name: KARIMOVA. A.k.a.: ANTONOVA", "", "Maria Karimova|Olga Antonova"),
+        ("Son of Ivo AL-TAJIDEEN. Bank code-DEUTDEBE", "DEUTDEBE", "Tajideen Bello"),
+        ("Director: KARIMOVA, Gulnara.", "", "Maria Karimova"),
+        ("SWIFT XPLVRUMM; owner - ANTONOVA, Irina", "XPLVRUMM", "Olga Antonova"),
+        ("Correspondent: XPLVRUMM, Moscow. Bank code: DEUTDEBE, Berlin", "XPLVRUMM|DEUTDEBE", ""),
+    ] {
+        assert_matches(&read_remarks(text), listed, unlisted);
+        let row = format!("1,\"PLOVER LTD\",-0- ,\"SDGT\",{}\"{text}\"\r\n", "-0- ,".repeat(7));
+        let directory = tempfile::tempdir().unwrap();
+        let files =
+            [("sdn.csv", &*row), ("alt.csv", ""), ("add.csv", ""), ("sdn_comments.csv", "")];
+        for (name, content) in files {
+            std::fs::write(directory.path().join(name), format!("{content}\x1a")).unwrap();
+        }
+        let list = read_sanctions(directory.path()).unwrap();
+        assert_matches(&list, listed, unlisted);
     }
 }
 
