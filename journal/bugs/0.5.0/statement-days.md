@@ -17,6 +17,9 @@ Found by model testers of the clients, of a member's use and of the input files.
 **Inferred days.** The member's own audited totals decide. Such a day is filed only if they show no change and no other balances are filed. If they show a change, the file is an error before anything is filed,
 unless the member has filed that day and the next stated one opens with its closing balance.
 
+A model tester of the fix found two regressions. A corrected Monday silently kept the Saturday that the wrong one had implied; that is now an error, since the ledger does not record
+which statements were inferred. A Saturday that was still open blocked Monday; it is now named and left out.
+
 Deriving the offset from the period's only Sunday was rejected, since some countries change theirs on a Friday.
 
 **Open.** N11: `validate` alone still reads a statement without a period that spans two days as one, and the conversion to CSV loses that check.

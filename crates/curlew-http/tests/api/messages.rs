@@ -209,5 +209,6 @@ async fn only_a_request_with_a_return_has_its_references_checked() {
         assert_eq!((problem.status, problem.field.as_deref()), (422, Some("original_payment_id")));
     }
     assert_eq!(fixture.send_post("/v1/payments", &payments).await.status(), 207);
-    assert_eq!(fixture.backend.lock_state().reference_check_count, 3);
+    // Each of the two submissions repeats its check after a proof of recency, since the ledger could make it valid.
+    assert_eq!(fixture.backend.lock_state().reference_check_count, 5);
 }

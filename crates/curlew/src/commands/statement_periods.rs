@@ -47,8 +47,8 @@ pub(super) async fn select_owed_statements(
     Ok(owed_rows)
 }
 
-/// Returns those of the `inferred` statements that replace no filed one. Fails if the member's totals show that a
-/// balance has changed on such a day, and the next of the `stated` statements does not account for that.
+/// Returns those of the `inferred` statements that replace no filed one. Fails if the member's totals change the
+/// balance of an unfiled day, or a filed day does not lead to the next of the `stated` statements.
 pub(super) async fn check_inferred_statements(
     gateways: &Gateways,
     file: &PaymentFile,
@@ -64,25 +64,42 @@ pub(super) async fn check_inferred_statements(
     };
     let (mut kept_rows, mut errors) = (Vec::new(), Vec::new());
     for (line, record) in inferred {
-        let (check, date) = (check_record(&record).await?, &record.settlement_date);
+        let (member, currency, date) = (&record.member, &record.currency, &record.settlement_date);
+        let read_report = async || {
+            Ok(gateways
+                .select_reader()
+                .await?
+                .get_day_report(date.parse()?, &DayQuery::default())
+                .await?)
+        };
+        if retry_request(timeout, read_report).await?.status == DayStatus::Open {
+            print_notice!(
+                "{member} owes a {currency} statement of {date} too; submit the file again after that day's cut-off."
+            );
+            continue;
+        }
+        let check = check_record(&record).await?;
         let later = stated.iter().map(|(_, it)| it).filter(|it| {
             it.member.eq_ignore_ascii_case(&record.member)
                 && it.currency == record.currency
                 && it.settlement_date > *date
         });
         let is_consistent = match later.min_by_key(|it| &it.settlement_date) {
-            _ if check.matches_totals || !check.replaces_statement => check.matches_totals,
+            _ if !check.replaces_statement => check.matches_totals,
             Some(next) => !check_record(next).await?.differs_from_previous_closing,
             None => true,
         };
         if !is_consistent {
+            let conflict = match check.matches_totals {
+                true => "the member has filed other balances for that day",
+                false => "the member's totals of that day change it",
+            };
             let cause = format!(
-                "the statement implies an unchanged balance on {date}, but the member's totals of that day \
-                 change it. Submit the balances of each day as CSV"
+                "the statement implies an unchanged balance on {date}, but {conflict}. Submit the balances of \
+                 each day as CSV"
             );
             errors.push(file.locate_error(line, cause));
         } else if check.replaces_statement {
-            let (member, currency) = (&record.member, &record.currency);
             print_notice!("The filed {currency} statement of {member} for {date} stays.");
         } else {
             kept_rows.push((line, record));

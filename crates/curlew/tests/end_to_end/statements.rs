@@ -163,6 +163,8 @@ fn inferred_weekend_replaces_no_statement_and_survives_a_conversion() {
         |name| select_columns(&submit_file(name).expect_rows(), &["settlement_date", "revision"]);
 
     write_monday("m03", 100);
+    let early = submit_file("monday.xml --dry-run");
+    assert!(early.stderr.contains("statement of 2027-01-02 too"), "{}", early.stderr);
     cluster.write_file(
         "monday.csv",
         cluster.run_offline("validate monday.xml --output csv").expect_success(),
@@ -172,6 +174,9 @@ fn inferred_weekend_replaces_no_statement_and_survives_a_conversion() {
         actual.sort_by_key(|row| row[0].to_string());
         assert_eq!(json!(actual), json!([["2027-01-02", 0], ["2027-01-04", 0]]), "{name}");
     }
+
+    write_monday("m03", 90);
+    submit_file("monday.xml").expect_error(&["2027-01-02", "has filed other balances"]);
 
     write_monday("m02", 100);
     submit_file("monday.xml").expect_error(&["unchanged balance on 2027-01-02"]);
