@@ -157,7 +157,8 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Host name lookups](host-names.md)
 - [Upgrades](upgrades.md). **Superseded in part:** the joint stop; see [rolling-upgrades](rolling-upgrades.md).
 - [Protocol versions](protocol-versions.md)
-- [Rolling upgrades](rolling-upgrades.md)
+- [Rolling upgrades](rolling-upgrades.md). **Superseded in part:** attestations in blocks, and the halt without a preparation; see [version 5](version-5.md).
+- [Protocol version 5, and the first real rolling upgrade](version-5.md)
 
 ## Test tools
 
@@ -174,6 +175,7 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Seeds that failed `JustifiedBlame`](blame-seeds.md)
 - [Review of the tests that changed with the fixes](changed-tests-review.md)
 - [Review of the tests that changed for 0.4.0](changed-tests-review-0.4.0.md)
+- [Review of the tests that changed for 0.5.0](changed-tests-review-0.5.0.md)
 - [Open bugs that were only suspected, or listed only in the journal](confirmed-remainders.md)
 - [Cryptographic review](cryptographic-review.md)
 - [Review of resharing, checkpoints and re-audits](custody-review.md)
