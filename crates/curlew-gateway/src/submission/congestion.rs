@@ -242,7 +242,7 @@ impl CongestionController {
         let is_accepted = 2 * accepted_count >= flight.transaction_count;
         if (is_accepted || is_closed) && !std::mem::replace(&mut flight.is_sampled, true) {
             let delay_ms = now.time_ms - flight.ordered_at.time_ms;
-            let queueing_ms = self.round_trips.record_decision(delay_ms) as f64;
+            let queueing_ms = self.round_trips.record_decision(delay_ms, is_accepted) as f64;
             let block_count = now.height.saturating_sub(flight.ordered_at.height) as f64;
             let relative_delay = (queueing_ms / TARGET_DELAY_MS)
                 .min(block_count / TARGET_DELAY_BLOCKS)
@@ -502,6 +502,15 @@ mod tests {
     #[test]
     fn distance_does_not_shrink_the_window() {
         let mut harness = Harness::new(500);
+        (0..10).for_each(|_| harness.run_round(harness.get_window(), 1, 1000, 10));
+        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
+    }
+
+    #[test]
+    fn batch_that_is_refused_at_its_ordering_does_not_hide_the_distance() {
+        let mut harness = Harness::new(500);
+        harness.controller.record_ordering(harness.now, 0, 1, PAYMENT_BYTES, 0);
+        harness.controller.record_decisions(harness.now, 0, 0, true);
         (0..10).for_each(|_| harness.run_round(harness.get_window(), 1, 1000, 10));
         assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
     }

@@ -37,10 +37,13 @@ impl RoundTrips {
 
     /// Records that a batch was decided `delay_ms` after its ordering, and returns how much of that
     /// was not distance. A deal, an acknowledgement, a receipt and a vote make two round trips.
-    pub(super) fn record_decision(&mut self, delay_ms: u64) -> u64 {
-        self.least_acceptance_ms =
-            Some(self.least_acceptance_ms.map_or(delay_ms, |it| it.min(delay_ms)));
-        delay_ms - self.get_path_delay_ms()
+    pub(super) fn record_decision(&mut self, delay_ms: u64, is_accepted: bool) -> u64 {
+        // The ledger can refuse a batch without any round trip.
+        if is_accepted {
+            self.least_acceptance_ms =
+                Some(self.least_acceptance_ms.map_or(delay_ms, |it| it.min(delay_ms)));
+        }
+        delay_ms.saturating_sub(self.get_path_delay_ms())
     }
 
     /// Returns how much of the `delay_ms` of a ping's reply was not distance.
