@@ -236,3 +236,20 @@ fn import_starts_with_the_newest_payments_and_keeps_the_latest_attempt_of_each()
     assert!(simulation.get_index(MEMBER).get_payment(oldest).unwrap().is_some());
     assert_known(&mut simulation, &payments);
 }
+
+#[test]
+#[should_panic(expected = "the gateway has imported its whole log before it admits payments")]
+fn known_issue_gateway_with_an_old_disk_admits_payments_before_its_import() {
+    let mut simulation = start_simulation(create_config());
+    complete_records(&mut simulation);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Old));
+    prune_blocks(&mut simulation);
+    simulation.delay_log_import(MEMBER, IMPORT_DELAY_MS);
+    simulation.end_fault(crash);
+    wait_until_ready(&mut simulation);
+    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
+    assert!(
+        simulation.has_unimported_log(MEMBER),
+        "the gateway has imported its whole log before it admits payments"
+    );
+}

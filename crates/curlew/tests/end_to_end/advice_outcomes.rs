@@ -327,3 +327,24 @@ fn receipt_is_incomplete_while_the_ledger_is_paused_and_its_retry_is_complete() 
     expected[0]["reaudits_incomplete"] = json!(false);
     assert_eq!(get_receipts(&cluster, &advices[1], "b"), expected);
 }
+
+#[test]
+#[should_panic(expected = "the receipt omits the failure")]
+fn known_issue_receipt_without_the_ledger_shows_no_pass_that_a_reaudit_has_replaced() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 1);
+    let has_failure = |receipts: Vec<Value>| json!(receipts).to_string().contains("\"fail\"");
+    assert!(!has_failure(get_receipts(&cluster, &advices[0], "a")));
+    cluster.write_file("list.txt", "C1\n");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    cluster.run_command("cluster stop m02").expect_success();
+    cluster.run_command("reaudit --rule sanctions --wait").expect_success();
+    control_role(&cluster, "stop", Role::Ledger);
+    cluster.run_command("cluster start m02").expect_success();
+    let execution = verify_with_key(&cluster, &advices[0], "a");
+    control_role(&cluster, "start", Role::Ledger);
+    assert!(has_failure(get_receipts(&cluster, &advices[0], "a")));
+    if execution.exit_code == Some(0) {
+        assert!(has_failure(execution.expect_rows()), "the receipt omits the failure");
+    }
+}

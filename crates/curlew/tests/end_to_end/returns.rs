@@ -351,3 +351,18 @@ fn known_issue_return_with_a_transaction_id_and_no_uetr_is_accepted() {
     assert!(!execution.stderr.contains("several transactions"), "the return is refused");
     execution.expect_success();
 }
+
+#[test]
+#[should_panic(expected = "a return of 10 for an original of 9 passes")]
+fn known_issue_return_above_the_amount_of_its_original_does_not_pass() {
+    let cluster = start_cluster("");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,9"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    deliver_advices(&cluster, "p.csv", "k").expect_success();
+    let execution = submit_return(&cluster, "r,m02,m01,10,a");
+    if execution.exit_code == Some(0) {
+        let row = execution.expect_rows().remove(0);
+        let has_failure = row.as_object().unwrap().values().any(|value| value == "fail");
+        assert!(has_failure, "a return of 10 for an original of 9 passes");
+    }
+}

@@ -1,9 +1,11 @@
 //! A command that waits for a change of the roster succeeds exactly if that change takes effect.
 
+use std::time::Duration;
+
 use curlew::cluster::PortReservation;
 
 use crate::approvals::{run_for_firms, start_approval};
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 use crate::membership::submit_payments;
 
 /// Lets `command` pass and wait, runs `reversal`, and returns the exit code of `command`.
@@ -103,4 +105,26 @@ fn status_names_a_single_absent_auditor_that_blocks_a_campaign() {
         let faults = cluster.run_command("status").expect_json()["job_faults"].to_string();
         (faults.contains("f01-a1") && faults.contains("suspended")).then_some(())
     });
+}
+
+#[test]
+#[should_panic(expected = "the command still waits after its --timeout")]
+fn known_issue_wait_for_a_joiner_ends_at_the_timeout() {
+    let cluster = TestCluster::start(1);
+    // The joiner never starts.
+    let reservation = PortReservation::allocate(3).unwrap();
+    let address = reservation.list_addresses().next().unwrap();
+    for arguments in [
+        "init firm f01 --directory f01 --ledger 127.0.0.1:7000 --auditor 127.0.0.1:7100".to_owned(),
+        format!("init auditor f01-b --directory f01 --address {address}"),
+    ] {
+        cluster.run_offline(&arguments).expect_success();
+    }
+    let addition = "auditor add --firm f01 --part f01/nodes/f01-b/public.json";
+    run_for_firms(&cluster, addition, 1..=5).expect_success();
+    let arguments = format!("{addition} --wait --timeout 10 --config cluster/operators/f01.toml");
+    let mut process =
+        BackgroundProcess::spawn(&mut cluster.build_command(&arguments), &cluster.get_path("out"));
+    std::thread::sleep(Duration::from_secs(15));
+    assert!(process.0.try_wait().unwrap().is_some(), "the command still waits after its --timeout");
 }

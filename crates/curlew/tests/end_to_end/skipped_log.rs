@@ -123,3 +123,16 @@ fn gateway_with_a_skipped_log_looks_up_no_id_for_an_advice_or_a_check() {
     cluster.run_command("submit own.csv").expect_success();
     assert!(has_sent_lookup(&cluster, "m02"));
 }
+
+#[test]
+#[should_panic(expected = "a ledger node has received the id's tag")]
+fn known_issue_lookup_during_an_import_reveals_no_id() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("own.csv", &[format!("own,m02,m01,D1,C1,5,EUR,{DATE}")]);
+    cluster.run_command("submit own.csv --wait").expect_success();
+    prune_blocks(&cluster);
+    restart_gateway(&cluster, "m02", HELD_PAUSE_MS, true);
+    assert!(!has_sent_lookup(&cluster, "m02"));
+    cluster.run_command("lookup own.csv").expect_success();
+    assert!(!has_sent_lookup(&cluster, "m02"), "a ledger node has received the id's tag");
+}

@@ -197,3 +197,36 @@ fn inferred_weekend_replaces_no_statement_and_survives_a_conversion() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the balances of two days are filed for one")]
+fn known_issue_converted_camt053_of_two_days_is_refused_like_its_original() {
+    let cluster = TestCluster::start(1);
+    let rows = [5, 6].map(|day| format!("p{day},m01,m02,D1,C1,5,EUR,2027-01-0{day}"));
+    cluster.write_payments("payments.csv", &rows);
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    cluster.run_command("day cut-off 2027-01-06").expect_success();
+    let balances = [("OPBD", 5, 95), ("CLBD", 6, 85)].map(|(code, day, amount)| {
+        format!(
+            "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{amount}</Amt>
+            <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-0{day}</Dt></Dt></Bal>"
+        )
+    });
+    // The first day has ended after midnight.
+    let entries = ["01", "15"].map(|hour| {
+        format!(
+            "<Ntry><Amt Ccy='EUR'>5</Amt><CdtDbtInd>DBIT</CdtDbtInd><Sts>BOOK</Sts>
+            <BookgDt><DtTm>2027-01-06T{hour}:00:00</DtTm></BookgDt></Ntry>"
+        )
+    });
+    let content = [balances, entries].concat().concat();
+    let account = "<Acct><Id><Othr><Id>m01</Id></Othr></Id></Acct>";
+    cluster.write_file(
+        "s.xml",
+        format!("<BkToCstmrStmt><Stmt>{account}{content}</Stmt></BkToCstmrStmt>"),
+    );
+    cluster.run_command("statement submit s.xml").expect_error(&["may include 2027-01-05"]);
+    cluster.write_file("s.csv", cluster.run_offline("validate s.xml --output csv").stdout);
+    let exit_code = cluster.run_command("statement submit s.csv").exit_code;
+    assert_eq!(exit_code, Some(1), "the balances of two days are filed for one");
+}

@@ -1,8 +1,9 @@
 //! A member reconciles its books with its audited totals.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, select_columns};
+use crate::harness::{Execution, TestCluster, select_columns};
+use crate::voids::{DATE, run_and_select, start_cluster, write_payments};
 
 #[test]
 fn member_finds_an_unannounced_cent_and_passes_the_day() {
@@ -161,4 +162,63 @@ fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
     cluster.write_file("notes.csv", format!("{header}\nm01,EUR,2027-01-08,5,4,checked"));
     let rows = cluster.run_command("statement submit notes.csv").expect_rows();
     assert_eq!(rows[0]["status"], "accepted");
+}
+
+#[test]
+#[should_panic(expected = "the headroom contradicts daily_exposure")]
+fn known_issue_headroom_of_a_cut_off_date_uses_the_limits_of_its_verdict() {
+    let cluster = start_cluster("");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,100", "b,m01,m02,C1,100"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.run_command(&format!("day cut-off {DATE}")).expect_success();
+    let header = "member,counterparty,currency,transaction_limit,daily_limit";
+    cluster.write_file("limits.csv", format!("{header}\n*,*,EUR,100,5000\n"));
+    cluster.run_command("policy set --limits limits.csv").expect_success();
+    let report = format!("day report {DATE} --member m01");
+    assert_eq!(run_and_select(&cluster, &report, &["daily_exposure"]), json!([["fail"]]));
+    let headroom =
+        run_and_select(&cluster, &format!("exposure {DATE} --member m01"), &["headroom"]);
+    assert_eq!(headroom[0][0], "-50.00", "the headroom contradicts daily_exposure");
+}
+
+#[test]
+#[should_panic(expected = "the dry run accepts a statement of a closed date")]
+fn known_issue_dry_run_refuses_a_statement_of_a_closed_date() {
+    let cluster = start_cluster("--statement-window 1s");
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,5"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.run_command(&format!("day close {DATE}")).expect_success();
+    cluster.write_balances("b.csv", &[format!("m01,EUR,{DATE},10,5")]);
+    assert_eq!(
+        run_and_select(&cluster, "statement submit b.csv", &["reason"]),
+        json!([["day_closed"]])
+    );
+    let Execution { exit_code, stdout, stderr } =
+        cluster.run_command("statement submit b.csv --dry-run");
+    assert!(
+        exit_code != Some(0) || (stdout + &stderr).contains("closed"),
+        "the dry run accepts a statement of a closed date"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a refused payment has a pending verdict")]
+fn known_issue_refused_payment_has_no_pending_verdict() {
+    let cluster = start_cluster("");
+    cluster.run_command(&format!("day cut-off {DATE}")).expect_success();
+    write_payments(&cluster, "p.csv", &["a,m01,m02,C1,5"]);
+    let output = cluster.run_command("submit p.csv --wait").stdout;
+    let rows: Vec<Value> = serde_json::from_str(&output).unwrap();
+    assert_eq!(rows[0]["status"], "refused");
+    assert_ne!(rows[0]["sanctions"], "pending", "a refused payment has a pending verdict");
+}
+
+#[test]
+#[should_panic(expected = "a date outside the window has headroom")]
+fn known_issue_date_outside_the_window_has_no_headroom() {
+    let cluster = start_cluster("--date-window-ahead 1d");
+    cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5,EUR,2099-01-08"]);
+    assert!(cluster.run_command("submit p.csv --wait").stdout.contains("date_outside_window"));
+    let output = cluster.run_command("exposure 2099-01-08 --member m01").stdout;
+    assert!(!output.contains("150.00"), "a date outside the window has headroom");
 }

@@ -395,3 +395,30 @@ fn closed_stdout_prevents_no_void_and_is_no_success() {
     }
     assert_eq!(run_and_select(&cluster, "lookup p.csv", &["finality"]), json!([["voided"]]));
 }
+
+#[test]
+#[should_panic(expected = "the payment of the file is not voided")]
+fn known_issue_void_of_a_part_of_a_bulk_message_voids_that_part() {
+    let cluster = start_cluster("--voidable --void-window 30s");
+    cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
+    cluster.write_file("third.xml", format_bulk_message(&[3]));
+    cluster.run_command("submit bulk.xml --wait").expect_success();
+    cluster.run_command("void third.xml");
+    let finalities = run_and_select(&cluster, "lookup bulk.xml", &["finality"]);
+    assert_eq!(finalities[2][0], "voided", "the payment of the file is not voided");
+}
+
+#[test]
+#[should_panic(expected = "the void is confirmed, but the payment counts")]
+fn known_issue_void_of_a_part_of_a_bulk_message_confirms_no_other_id() {
+    let cluster = start_cluster("--voidable --void-window 30s");
+    cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
+    cluster.write_file("third.xml", format_bulk_message(&[3]));
+    let table = cluster.run_offline("validate bulk.xml --output csv").expect_success();
+    let lines = Vec::from_iter(table.lines());
+    cluster.write_file("third.csv", [lines[0], lines[3]].join("\n"));
+    cluster.run_command("submit third.csv --wait").expect_success();
+    let is_confirmed = cluster.run_command("void third.xml").exit_code == Some(0);
+    let is_voided = run_and_select(&cluster, "lookup third.csv", &["finality"])[0][0] == "voided";
+    assert!(is_voided || !is_confirmed, "the void is confirmed, but the payment counts");
+}

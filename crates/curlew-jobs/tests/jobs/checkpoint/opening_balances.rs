@@ -115,3 +115,32 @@ fn close_that_was_planned_before_the_upgrade_is_marked() {
     harness.simulation.end_fault(outage);
     assert_eq!(read_conservation(&mut harness, 1), (Pass, vec![Unverified]));
 }
+
+#[test]
+#[should_panic(expected = "the false opening balance passes")]
+fn known_issue_false_opening_balance_after_a_missing_statement_fails() {
+    let mut harness = Harness::start(create_config(1, 10));
+    assert_eq!(run_day(&mut harness, 0, Some(100)), (Pass, vec![]));
+    assert_eq!(run_day(&mut harness, 1, None), (Fail, vec![MissingStatement]));
+    // The true opening balance is 80.
+    let (verdict, _) = run_day(&mut harness, 2, Some(1_000_080));
+    assert!(verdict != Pass, "the false opening balance passes");
+}
+
+#[test]
+#[should_panic(expected = "the claims are equal")]
+fn known_issue_certificate_distinguishes_a_missing_statement_from_a_false_one() {
+    let mut harness = Harness::start(create_config(1, 10));
+    run_day(&mut harness, 0, Some(100));
+    assert_eq!(run_day(&mut harness, 1, Some(5)), (Fail, vec![]));
+    assert_eq!(run_day(&mut harness, 2, None), (Fail, vec![MissingStatement]));
+    let [false_claims, missing_claims] = [1, 2].map(get_group).map(|group| {
+        let report = harness.reports.iter().find(|it| it.closed_date == Some(group.date)).unwrap();
+        let certificate = harness.simulation.create_daily_certificate(report.checkpoint, group);
+        let mut claims = certificate.unwrap().claims;
+        (claims.settlement_date, claims.checkpoint, claims.last_position) = (DATE, 0, 0);
+        (claims.committee, claims.signers) = Default::default();
+        claims
+    });
+    assert_ne!(false_claims, missing_claims, "the claims are equal");
+}
