@@ -337,10 +337,14 @@ fn known_issue_receipt_without_the_ledger_shows_no_pass_that_a_reaudit_has_repla
     assert!(!has_failure(get_receipts(&cluster, &advices[0], "a")));
     cluster.write_file("list.txt", "C1\n");
     cluster.run_command("policy set --sanctions list.txt").expect_success();
-    cluster.run_command("cluster stop m02").expect_success();
+    // The paused gateway cannot reconnect to the restarted ledger nodes, so it misses the re-audit.
+    let receiver = get_node(&cluster, "m02").pid_file();
+    receiver.send_signal(Signal::STOP).unwrap();
+    control_role(&cluster, "stop", Role::Ledger);
+    control_role(&cluster, "start", Role::Ledger);
     cluster.run_command("reaudit --rule sanctions --wait").expect_success();
     control_role(&cluster, "stop", Role::Ledger);
-    cluster.run_command("cluster start m02").expect_success();
+    receiver.send_signal(Signal::CONT).unwrap();
     let execution = verify_with_key(&cluster, &advices[0], "a");
     control_role(&cluster, "start", Role::Ledger);
     assert!(has_failure(get_receipts(&cluster, &advices[0], "a")));
