@@ -1,8 +1,66 @@
-# Status of release 0.4.0
+# Status of release 0.5.0
+
+The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K ids those of [the known issues](../docs/known-issues.md), and [bugs/0.5.0](bugs/0.5.0) has the entries.
+"Fixed" means that the bug's scripts exited with 0 on a development build near the fix, on a machine with a load average of 100 to 470. They have not all run on one commit.
+
+## Bugs
+
+| id | state | rest |
+| --- | --- | --- |
+| P1, P2, P5, P6, P8, P9 | fixed | K22, K34; N85's second half |
+| P3 | fixed | K20, K21, K43. The test of the kind has 4 fixed cases and one client. |
+| P4 | fixed; one script changed | K33, K44; a snapshot of the vault alone |
+| P7 | fixed; both scripts unchanged, from 0.4.0 to version 5 | N25. Their copies for version 6 are not made; `upgrade/stopped-attesters` covers that step. |
+| P10 | fixed | K37. A lead: nightly stops may now add up to a step. |
+| P11, P12 | fixed; one script changed | K38; a re-audit waits for a stuck batch |
+| P13, P14, P15, P17, P18 | fixed | P14's history was not repeated. `stale_reads` lacks the pruned phase, paused gateways and replicas. |
+| P16 | fixed | K42 |
+| P19 | the dry run is fixed | K19, K25 |
+| P20 | open | K26, K27, K52, N19, N41 |
+| P21, P22 | fixed | K23. The holder alerts reach only members. |
+| P23 | mostly fixed | K52 |
+| P24 | N51 and N52 fixed | K24, K45; N51's racing conflict |
+| P25, P26, P27, P28 | fixed | K1, K29, K30, K40, K46 |
+| P29 | fixed | K28 |
+| P30 | open | K32 |
+| P31 | partly fixed | K31 |
+| P32, P33, P34, P35 | fixed | |
+| P36, P39 | fixed but for declared leaks | K35, K41. Own evidence in the index would remove the first half of K41. The traffic test compares no times within a command. |
+| P37, P38, P40 | fixed | Ended viewer keys are forgotten with a disk. |
+| P41 | fixed | Downloads neither are chunked nor resume. A lagging follower resubscribes every 400 ms. Only gateways ran at 1 Mbit/s. |
+| P42 | scripts fixed | K51 |
+| P43 | open | K36, K50 |
+| P44 | open; the search for two liars is fixed | K5, K6, K8, K14, K47 |
+| P45 | open; the simulator does not show it | K48 |
+| P46 | fixed | |
+| P47 | fixed | K39 and the rest of N91 |
+| P48 | open; the barred payment is fixed | K49 |
+| N92 to N110, and the other leads and bounds | not started | |
+
+| model testers | finds | state |
+| --- | --- | --- |
+| of the core, on 0.4.0 | 5, all with replicas | fixed, but for K45 |
+| of the input files, on 0.4.0 | 17 | fixed |
+| of the operator's tools, on 0.4.0 | 6 | fixed, but for K38 |
+| of the fixes to lists, clients and statements | 7 | fixed, but for K46 |
+| of the upgrade and the fixes to stale answers | 4 | one fixed; K40, K42 |
+| of the fixes to disks, windows and advices | 2 | fixed |
+
+## Not done yet
+
+| area | what |
+| --- | --- |
+| cost | **No fix has been measured at 20,000/s.** These touch the main path: the default size class of 24, the index's write log, the auditor's counter file at each commit, timer reports, the new client, the bounds on requests, and the periodic waits of reads. `benchmarks/measure.sh` needs `CLUSTER_OPTIONS='--size-class 12'` for the earlier load. |
+| without a tester | P3, P5, P8, P11, P12, P17, P23, P40 to P42, P46, P47, the traffic of P36 and P39, the replicas' fixes, and the fixes of the last three testers' finds |
+| tests not seen failing | Many of those for P3, P9, P22, P25 to P28, P37 to P39, P41, P42 and P46. Their scripts did fail. |
+| weaker tests | [The review](changed-tests-review-0.5.0.md) lists them. No scenario has a divergence in an unprepared upgrade. K40 to K52 have no expected-failure test. |
+| history checker | No rule yet for a stale `voidable`, a refusal before an acceptance, a late breach or another member's `pending`. `upgrade/rolling` has no voids; a tester's histories had them. |
+| tests that failed once under that load | `client_gets_the_receipt_after_cancelled_calls`, `thousands_of_submissions_share_one_connection` and the page's export of an edited form; two upgrade scenarios, in which a restarted ledger node took 67 and 123 s to be ready. No cause is known. |
+| testers' leads | 4 of 10 ledger nodes restored from backups halt the ledger. A refresh across a broken link left 1,180 rows with 6 holders. Pauses alone mark failed statements `unverified`. Written-off payments keep shares that no refresh erases. A cover payment and its pacs.009 both count. `2027-01-1` at the end of a cut file is read as a date. Two ledger nodes logged a corrupt segment without a fault. A submission whose token is revoked gets 401 and can be accepted. |
+
+## Targets, as measured for release 0.4.0
 
 The baseline is 05534e60, release 0.3.0. Every figure is for 12 keys a payment and 400,000 listed keys.
-
-## Targets
 
 The figures are from 3 alternating runs [on one machine](cost-at-12-keys.md#commit-7f7a66bf) or [on 21](where-the-time-goes.md#commit-1763ee8a), unless a row says otherwise.
 
@@ -31,11 +89,10 @@ The figures are from 3 alternating runs [on one machine](cost-at-12-keys.md#comm
 **Bottlenecks.** The p50 of 265 ms is above the goal for the p99, and [no stage dominates](serial-work.md), so the path must lose hops. Every role's CPU profile is flat, so half needs fewer messages for each block.
 An optional [profile-guided build](profile-guided-build.md) saved 4 to 20% at 580/s, and is not measured at 20,000/s.
 
-## Open
+## Left open by release 0.4.0
 
 | area | next steps |
 | --- | --- |
-| faults | [Known issues](../docs/known-issues.md): none loses data or is an unmarked wrong answer. K1 is a marked miss, K5, K6, K8 and K14 are late daily verdicts, K15 is a miss of `diagnose`, and K18 a needless omission in a repair. False fails on ambiguous names are [marked](ambiguous-matches.md), but only as `unclassified` in lookups, listings and re-audits. Five scripts of 0.3.0's faults need 10 firms in place of their 7 to 9. |
 | leads without a test | The history checker misses [a permanent refusal that is followed by an acceptance](bugs/0.4.0/stale-refusal-of-a-new-member.md). `TimelyExposure` demands too much while seals are missing. With a liar, the loss of another firm fails attempts of 3 checkpoints in a row. A gateway that followed the blocks took 22.6 s for 64 concurrent certificates. Four consensus tests once timed out on an overloaded machine, and [one seed's failure](bugs/0.4.0/unreproduced-omission.md) is not reproduced. Relayed votes may amplify an overload. |
 | latency | A cold start has a p99 of about 1 s. Not measured: 30 minutes of load, the worst member and the p99.99. |
 | cost | Gateways still verify votes, the archiver still replays, and the list is still scanned in each block; each is 1 to 3%. |
