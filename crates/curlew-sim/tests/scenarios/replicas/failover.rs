@@ -3,6 +3,7 @@
 use curlew_api::Wait;
 use curlew_messages::codec;
 use curlew_messages::message::Message;
+use curlew_messages::shards::ShardClaim;
 
 use super::*;
 
@@ -106,22 +107,41 @@ fn new_owner_admits_no_payment_until_it_has_the_records_before_its_claim() {
 #[test]
 fn processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals() {
     let mut simulation = start_replicas_with(Config { replica_count: 2, ..Config::new(0, 7) });
-    let count_claims = |it: &Simulation| {
-        let claims = list_events(it).filter_map(|event| event.get_claim());
-        claims.filter(|claim| !claim.failed_replicas.is_empty()).count()
+    let list_claims = |it: &Simulation, start_index: usize| {
+        Vec::from_iter(list_events(it).filter_map(|event| event.get_claim()).skip(start_index))
     };
+    let is_fencing = |claim: &ShardClaim| !claim.failed_replicas.is_empty();
+    let mut owner = None;
     for [sender, recipient] in [[0, 1], [1, 0]] {
         simulation
             .begin_fault(Fault::OneWayPartition(vec![REPLICAS[sender]], vec![REPLICAS[recipient]]));
     }
     let intervals_ms = [(); 8].map(|()| {
-        let (start_ms, claim_count) = (simulation.now_ms(), count_claims(&simulation));
+        let (start_ms, claim_count) = (simulation.now_ms(), list_claims(&simulation, 0).len());
         let payment = submit_payment(&mut simulation, MEMBER);
-        while count_claims(&simulation) == claim_count {
+        while !list_claims(&simulation, claim_count).iter().any(is_fencing) {
             simulation.run_for(100);
         }
-        assert!(has_verdict(&simulation, payment) || simulation.now_ms() < start_ms + 3000);
-        simulation.now_ms() - start_ms
+        let interval_ms = simulation.now_ms() - start_ms;
+        assert!(has_verdict(&simulation, payment) || interval_ms < 3000);
+        // Only one claim moves shards. The others are the fenced process's probes and the owner's answers.
+        let [mut fencing_count, mut probe_count, mut answer_count] = [0; 3];
+        for claim in list_claims(&simulation, claim_count) {
+            if is_fencing(&claim) {
+                assert_ne!(owner.replace(claim.get_replica()), Some(claim.get_replica()));
+                fencing_count += 1;
+            } else if owner == Some(claim.get_replica()) {
+                answer_count += 1;
+            } else {
+                assert!(claim.shards.is_empty(), "{claim:?}");
+                probe_count += 1;
+            }
+        }
+        assert_eq!(fencing_count, 1);
+        // A probe is due at the fencing, and 700 ms after each answer. The first may be in the previous interval.
+        assert!(probe_count <= 1 + interval_ms / 700, "{probe_count} probes in {interval_ms} ms");
+        assert!(answer_count <= 1 + probe_count, "{answer_count} answers to {probe_count} probes");
+        interval_ms
     });
     for (actual_ms, expected_s) in intervals_ms[1..].iter().zip([4, 4, 8, 8, 16, 16, 32]) {
         // The processes' clocks drift.
