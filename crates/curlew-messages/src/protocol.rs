@@ -186,6 +186,8 @@ define_protocol_config! {
     forgets_links_at_restart: bool = false, V5 => true;
     /// An evicted auditor that takes part in a retry as a holder gets a new seat only if it cannot be spared.
     denies_seats_to_evicted: bool = false, V5 => true;
+    /// If not all suspects can be spared, those with the most conflicts in the fault table get no new seat.
+    denies_seats_to_likeliest_suspects: bool = false, V5 => true;
     /// The ledger counts each auditor's shares, and tracks the positions that have no row.
     tracks_holdings: bool = false, V3 => true;
     /// A drained leaver retires only on its own report that it holds no needed row.

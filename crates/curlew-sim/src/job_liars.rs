@@ -5,7 +5,7 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure, MissingHolders};
 use curlew_messages::maintenance::reaudit::ReauditPost;
 use curlew_messages::maintenance::reshare::{Blame, ResharePost, TagResults};
-use curlew_messages::maintenance::{PositionSet, Post, PostBody};
+use curlew_messages::maintenance::{JobId, PositionSet, Post, PostBody};
 use curlew_messages::message::JobFragment;
 use rand::Rng;
 
@@ -47,6 +47,11 @@ pub struct JobLiar {
 }
 
 impl Simulation {
+    /// Whether `sender` has withheld a fragment of `job` by [`JobBehaviour::WithheldFragments`].
+    pub fn has_withheld_fragment(&self, sender: AuditorId, job: JobId) -> bool {
+        self.withholding_senders.contains(&(sender, job))
+    }
+
     /// Lets a lying `sender` change `fragment`, and returns whether it is sent.
     pub(crate) fn falsify_fragment(
         &mut self,
@@ -57,7 +62,10 @@ impl Simulation {
             _ if sender.0 == 0 && self.config.has_bug(PlantedBug::DroppedFragments) => {
                 return false;
             }
-            Some(JobBehaviour::WithheldFragments) => return false,
+            Some(JobBehaviour::WithheldFragments) => {
+                self.withholding_senders.insert((sender, fragment.job));
+                return false;
+            }
             Some(JobBehaviour::TamperedFragments) if !fragment.bytes.is_empty() => {
                 let (mut bytes, random) = (fragment.bytes.to_vec(), &mut self.scheduler.random);
                 bytes[random.random_range(0..fragment.bytes.len())] ^=

@@ -8,6 +8,7 @@ use curlew_crypto::Digest;
 use curlew_history::Event as HistoryEvent;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::JobId;
 use curlew_rules::{MemberId, Policy};
 
 use crate::auditor::AuditorNode;
@@ -69,6 +70,8 @@ pub struct Simulation {
     frame_delay: Option<FrameDelay>,
     pub(crate) fragment_filter: Option<FragmentFilter>,
     pub(crate) post_filter: Option<PostFilter>,
+    /// Each liar with each job in which it has withheld a fragment.
+    pub(crate) withholding_senders: BTreeSet<(AuditorId, JobId)>,
 }
 
 impl Simulation {
@@ -110,6 +113,7 @@ impl Simulation {
             frame_delay: None,
             fragment_filter: None,
             post_filter: None,
+            withholding_senders: BTreeSet::new(),
             config,
             fixture,
         };

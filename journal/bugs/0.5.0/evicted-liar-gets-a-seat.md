@@ -8,4 +8,5 @@
 
 **Fix.** From version 5 on, the evicted auditors are a group of their own. It comes after the fault table's exclusions, so that evicted honest auditors cannot take the spare firms that excluding the liars needs. It has no cost.
 
-Seed 0 showed a mistake of the test: it required an accuser of each liar in the first job, in which one liar had withheld nothing.
+Seed 0 showed a mistake of the test: it required an accuser of each liar in the first job, in which one liar had withheld nothing. The test now requires one of each liar that has withheld a fragment there.
+A later draw of that seed showed [another bug](victims-displace-a-liar.md).

@@ -12,4 +12,4 @@ The ledger's rules do not change. An owner of release 0.4.0 does not answer, and
 **Cost.** During a partition an idle member makes two claims about every second.
 
 **Tests.** `fenced_process_replaces_an_owner_that_was_killed_during_its_absence` and `fenced_process_replaces_an_owner_that_is_killed_during_a_partition`.
-`processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals` now counts the claims that fence a process, which were all claims before.
+`processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals` allows one claim in each interval that moves shards, one probe in 700 ms, and one answer to each. A constant bound on the probes would not hold, since a kill during the partition must be noticed.

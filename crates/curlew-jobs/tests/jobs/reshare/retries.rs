@@ -134,8 +134,9 @@ fn retries_exclude_two_liars_that_make_their_victims_suspects() {
                 let has_honest_accuser = own.clone().any(|it| !liars.contains(&it.0));
                 assert!(index == 0 || !has_honest_accuser, "{commit:?}");
                 let accusers = own.filter(|it| it.2 == JobId(1)).map(|it| it.0);
-                // A liar that has withheld nothing in the first job has no accuser there.
-                assert!(accusers.clone().count() <= 2, "{commit:?}");
+                let has_withheld = network.simulation.has_withheld_fragment(*liar, JobId(1));
+                let expected_counts = if has_withheld { 1..=2 } else { 0..=0 };
+                assert!(expected_counts.contains(&accusers.clone().count()), "{commit:?}");
                 assert!(accusers.clone().all(|id| commit.excluded.contains(&id)), "{commit:?}");
             }
         }

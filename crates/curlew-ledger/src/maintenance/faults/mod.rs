@@ -19,6 +19,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use curlew_messages::genesis::AuditorId;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::conflict::{
@@ -30,6 +31,7 @@ pub(super) use self::links::BrokenLinks;
 use self::links::LinkReports;
 pub(super) use self::selection::{Candidate, Selection};
 use self::tag_checks::TagCheckHistory;
+use super::round::MAX_LYING_FIRM_COUNT;
 
 /// How long the ledger remembers evidence against an auditor.
 pub(super) const EVIDENCE_LIFETIME_MS: u64 = 600_000;
@@ -202,6 +204,29 @@ impl FaultTable {
             conflicts.retain(|it| !it.conflict.list_candidates(query.role).contains(&excluded));
         }
         alternatives
+    }
+
+    /// Removes from `selection` the 2 `suspects` with the most weight in the conflicts of `query` that no
+    /// exclusion has hit, as far as firms are spare. The selection's limit on firms does not apply to suspects.
+    pub(super) fn exclude_likeliest_suspects(
+        &self,
+        selection: &mut Selection,
+        query: Query,
+        suspects: &[AuditorId],
+    ) {
+        let mut conflicts = self.weigh_conflicts(query);
+        for _ in 0..MAX_LYING_FIRM_COUNT {
+            conflicts.retain(|it| {
+                let candidates = it.conflict.list_candidates(query.role);
+                candidates.into_iter().all(|candidate| selection.intersects(candidate))
+            });
+            let mut ranking = rank_by_weight(&conflicts, selection, query.role).into_iter();
+            let likeliest = ranking.find_map(|(candidate, _)| match candidate {
+                Candidate::Auditor((_, auditor)) if suspects.contains(&auditor) => Some(auditor),
+                _ => None,
+            });
+            selection.exclude_group(|auditor| Some(auditor) == likeliest);
+        }
     }
 
     /// Returns every candidate in the conflicts of `query`, by descending weight.

@@ -436,9 +436,8 @@ impl Planner {
         if !is_for_reaudit || task.retry.attempt_count > 0 {
             selection.exclude_group(|id| context.fault_table.tag_checks.excludes_auditor(id));
         }
-        let alternatives = context
-            .fault_table
-            .exclude_hitting_set(&mut selection, Query::for_seats(CommitteeKind::Row));
+        let query = Query::for_seats(CommitteeKind::Row);
+        let alternatives = context.fault_table.exclude_hitting_set(&mut selection, query);
         let suspected = suspects.list();
         selection.exclude_group(|id| suspected.contains(&id));
         // The victims of liars can make the suspects too many, and some strategies need the evicted as holders.
@@ -447,6 +446,10 @@ impl Planner {
             selection.exclude_group(|id| evicted.contains(&id));
         }
         selection.exclude_group(|id| context.suspended.contains(&id));
+        // The victims of one liar can fill the hitting set, which must not give the other liar a seat.
+        if context.network.protocol().denies_seats_to_likeliest_suspects {
+            context.fault_table.exclude_likeliest_suspects(&mut selection, query, &suspected);
+        }
         // Without its accusers, a holder that withholds its value must choose new ones, or send it.
         if task.retry.failure_count > 0 && task.details.strategy != Strategy::IncludeAll {
             let holders = claims.iter().filter(|(_, set)| !set.is_empty());
