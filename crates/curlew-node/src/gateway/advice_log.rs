@@ -54,6 +54,8 @@ const ACKNOWLEDGED_START_TABLE: u8 = 5;
 const CLOSED_START_TABLE: u8 = 6;
 /// One row: the latest [`Coverage::verified_session`] whose only gap was [`AdviceGap::BeforeFirstStart`].
 const LOSSLESS_SESSION_TABLE: u8 = 7;
+/// By the nonce of each start that has closed its session without verifying it: an empty value.
+const UNVERIFIED_START_TABLE: u8 = 8;
 
 /// The unverified counters that other nodes have of this process.
 #[derive(Default)]
@@ -94,6 +96,8 @@ pub(super) struct AdviceLog {
     directory_ids: Vec<DirectoryId>,
     data_directory: PathBuf,
     has_imported_version_1: bool,
+    /// Set by [`Self::create_nonce`].
+    start_nonce: OnceLock<Tag>,
     /// Set by [`Self::verify_sessions`].
     session: OnceLock<VerifiedSession>,
     /// The durable value of the session's row in [`NONCE_TABLE`].
@@ -174,6 +178,7 @@ impl AdviceLog {
             directory_ids: directories.iter().map(read_id).collect::<Result<_, _>>()?,
             data_directory: data_directory.into(),
             has_imported_version_1: false,
+            start_nonce: OnceLock::new(),
             session: OnceLock::new(),
             write_count: AtomicU64::new(0),
             insertion_lock: Mutex::new(()),

@@ -16,7 +16,8 @@ use tracing::error;
 
 use super::{
     ACKNOWLEDGED_START_TABLE, AdviceLog, CLOSED_START_TABLE, COMPARED_TABLE, COVERAGE_TABLE,
-    Coverage, LOSSLESS_SESSION_TABLE, NONCE_TABLE, StoredCounters, VerifiedSession, counter,
+    Coverage, LOSSLESS_SESSION_TABLE, NONCE_TABLE, StoredCounters, UNVERIFIED_START_TABLE,
+    VerifiedSession, counter,
 };
 use crate::gateway::compat::advice_file;
 
@@ -33,6 +34,7 @@ impl AdviceLog {
     pub(in crate::gateway) fn create_nonce(&self, rotation_count: u16) -> io::Result<Tag> {
         let random = Tag::from_secret(&Secret::generate());
         let nonce = create_session_nonce(rotation_count, self.replicas.count, random);
+        self.start_nonce.set(nonce).expect("a start has one nonce");
         self.store.write([(NONCE_TABLE, nonce.0.to_vec(), Vec::new())]);
         let open_directories = self.directory_ids.clone();
         self.store_coverage(&Coverage { open_directories, ..self.get_coverage()? }).map(|()| nonce)
@@ -40,8 +42,12 @@ impl AdviceLog {
 
     /// Records that the session accepts no further advice, so that the log may be moved.
     pub(in crate::gateway) fn close_session(&self) -> io::Result<()> {
-        let session = self.session.get();
-        self.store.write(session.map(|it| (CLOSED_START_TABLE, Vec::new(), it.nonce.0.to_vec())));
+        self.store.write(match self.session.get() {
+            Some(session) => Some((CLOSED_START_TABLE, Vec::new(), session.nonce.0.to_vec())),
+            None => {
+                self.start_nonce.get().map(|it| (UNVERIFIED_START_TABLE, it.0.to_vec(), Vec::new()))
+            }
+        });
         self.store_coverage(&Coverage { open_directories: Vec::new(), ..self.get_coverage()? })
     }
 
@@ -177,6 +183,7 @@ impl AdviceLog {
         let own_nonce = nonces.last().copied();
         nonces.retain(|&it| Some(it) != own_nonce);
         nonces.dedup();
+        let nonces = self.exclude_unverified_starts(nonces)?;
         let is_authentic = |&&counter: &&SealedCounter| {
             nonces.iter().any(|&it| counter::find_max_count(&*self.first_key, it, &[counter]) > 0)
         };
@@ -187,6 +194,18 @@ impl AdviceLog {
         Ok(stored.iter().filter(is_authentic).count() < min_count
             && self.store.get(CLOSED_START_TABLE, &[])?.as_deref()
                 != nonces.last().map(|it| &it.0[..]))
+    }
+
+    /// Returns `nonces` without the starts that were closed before their verification. Such a start has
+    /// accepted no advice, so it neither is a crash nor excuses an earlier one.
+    fn exclude_unverified_starts(&self, nonces: Vec<Tag>) -> io::Result<Vec<Tag>> {
+        let mut remaining = Vec::new();
+        for nonce in nonces {
+            if self.store.get(UNVERIFIED_START_TABLE, &nonce.0)?.is_none() {
+                remaining.push(nonce);
+            }
+        }
+        Ok(remaining)
     }
 
     /// Records that a quorum of `group` has stored a counter of this session.

@@ -476,6 +476,35 @@ fn auditors_with_empty_disks_count_toward_no_majority() {
 }
 
 #[test]
+fn closed_unverified_start_is_no_crash_and_excuses_none() {
+    // Whether the verified start and each later unverified one is closed.
+    let cases = [
+        ([true, true, true], First),
+        ([false, true, true], Unknown),
+        ([true, false, true], Unknown),
+        ([true, true, false], Unknown),
+    ];
+    for group in [CounterGroup::LedgerNodes, CounterGroup::Auditors] {
+        for (closures, expected) in cases {
+            let mut fixture = Fixture::create();
+            (fixture.counters.min_ledger_node_count, fixture.counters.min_auditor_count) = (3, 5);
+            for (index, is_closed) in closures.into_iter().enumerate() {
+                let log = fixture.open_log().unwrap();
+                fixture.open_session(log.create_nonce(0).unwrap());
+                if index == 0 {
+                    log.verify_sessions(&fixture.sessions, &fixture.counters).unwrap();
+                    log.record_acknowledgement(group).unwrap();
+                }
+                if is_closed {
+                    log.close_session().unwrap();
+                }
+            }
+            assert_eq!(fixture.run_session([1]), [expected], "closures {closures:?}");
+        }
+    }
+}
+
+#[test]
 fn revoked_mark_that_a_revert_brings_back_gives_no_receipt_at_a_sole_process() {
     let mut fixture = Fixture::create();
     let log = fixture.start_log().unwrap();
