@@ -68,6 +68,10 @@ pub use self::store_writer::{
 /// ends as soon as the network needs the auditor, so it then no longer affects readiness.
 const READMISSION_TIMEOUT_FACTOR: u64 = 5;
 
+/// Why an auditor is not ready if it has finished its start, and heartbeats have not ended its suspension.
+pub const LASTING_SUSPENSION_REASON: &str =
+    "the auditor is caught up, but stays suspended from new draws, as during a penalty";
+
 /// Counts since the start of the process.
 #[derive(Clone, Debug, Default)]
 pub struct AuditorStatistics {
@@ -182,9 +186,12 @@ impl Auditor {
         let timeout_ms =
             READMISSION_TIMEOUT_FACTOR * self.network.genesis().parameters.silence_timeout_ms;
         let is_returning = self.healthy_since_ms.is_none_or(|it| now_ms < it + timeout_ms);
-        match self.is_suspended && (is_returning || !self.may_be_slow) {
-            true => Err("the ledger has suspended the auditor from new draws"),
-            false => Ok(()),
+        if self.is_suspended && is_returning {
+            Err("the ledger has suspended the auditor from new draws")
+        } else if self.is_suspended && !self.may_be_slow {
+            Err(LASTING_SUSPENSION_REASON)
+        } else {
+            Ok(())
         }
     }
 

@@ -19,6 +19,7 @@ mod policy_store;
 mod process;
 
 pub use auditor::run_auditor;
+pub use curlew_auditor::LASTING_SUSPENSION_REASON;
 pub use curlew_consensus::derive_consensus_key;
 pub use data_directory::DataDirectory;
 pub use gateway::{AcceptedAdvice, restore_advices, run_gateway};

@@ -187,8 +187,13 @@ impl Simulation {
 
     /// Whether `id` runs and reports that it is ready.
     pub fn is_auditor_ready(&self, id: AuditorId) -> bool {
+        self.check_auditor_readiness(id).is_ok()
+    }
+
+    /// Returns why `id` is not ready, if it is not.
+    pub fn check_auditor_readiness(&self, id: AuditorId) -> Result<(), &'static str> {
         let now_ms = self.get_local_time(NodeId::Auditor(id));
-        self.get_auditor(id).is_some_and(|auditor| auditor.check_readiness(now_ms).is_ok())
+        self.get_auditor(id).ok_or("the auditor is stopped")?.check_readiness(now_ms)
     }
 
     /// Lets no commit of `id` finish in the next `duration_ms`.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use curlew_node::LASTING_SUSPENSION_REASON;
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::body::Bytes;
 use hyper_util::client::legacy::Client;
@@ -18,6 +19,9 @@ const MAX_BODY_BYTES: usize = 16 << 20;
 pub enum Probe {
     /// The process responds.
     Health,
+    /// The node is ready, or is an auditor that only waits for the end of a penalty. A penalty can last 10
+    /// minutes, survives a restart, and ends early if payments need the auditor.
+    Startup,
     /// The node can do its work.
     Readiness,
 }
@@ -26,9 +30,17 @@ pub enum Probe {
 pub async fn check_probe(address: SocketAddr, probe: Probe) -> anyhow::Result<()> {
     let path = match probe {
         Probe::Health => "/health",
-        Probe::Readiness => "/ready",
+        Probe::Startup | Probe::Readiness => "/ready",
     };
-    fetch_page(address, path).await.map(drop)
+    match (probe, fetch_page(address, path).await) {
+        (Probe::Startup, Err(error)) if is_lasting_suspension(&error) => Ok(()),
+        (_, result) => result.map(drop),
+    }
+}
+
+/// Whether the `error` of a readiness probe has the reason [`LASTING_SUSPENSION_REASON`].
+pub(super) fn is_lasting_suspension(error: &anyhow::Error) -> bool {
+    error.root_cause().to_string().contains(LASTING_SUSPENSION_REASON)
 }
 
 /// Returns the metrics of the node at `address`, in the Prometheus text format.

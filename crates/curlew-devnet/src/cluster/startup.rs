@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use curlew_crypto::parallel::THREAD_COUNT_VARIABLE;
+use curlew_node::LASTING_SUSPENSION_REASON;
 use curlew_node::distance::ROUND_TRIP_VARIABLE;
 use curlew_operator::policy::{PolicyUpdate, change_policy};
 use curlew_operator::progress;
@@ -42,7 +43,7 @@ impl Drop for NodeGuard {
 
 impl LocalCluster {
     /// Starts every stopped node, applies `update` to the policy in force or, in a new network, to
-    /// the synthetic policy, and returns when every node is ready.
+    /// the synthetic policy, and returns when every node passes [`Probe::Startup`].
     pub async fn start_all_nodes(&self, update: PolicyUpdate) -> anyhow::Result<()> {
         let ledgers = || self.nodes.iter().filter(|node| node.role == Role::Ledger);
         let marker_file = self.layout.policy_marker_file();
@@ -69,7 +70,8 @@ impl LocalCluster {
                 }
                 write_file(&marker_file, "")?;
             }
-            self.require_probe(&self.nodes, Probe::Readiness, "starting nodes").await?;
+            self.require_probe(&self.nodes, Probe::Startup, "starting nodes").await?;
+            warn_of_suspensions(&self.nodes).await?;
             if !is_applied {
                 change_policy(&mut connect().await?, &update).await?;
             }
@@ -78,7 +80,7 @@ impl LocalCluster {
         self.supervise_start(&self.nodes, become_ready).await
     }
 
-    /// Starts those of `nodes` that are stopped, and returns the ones that run but are not ready:
+    /// Starts those of `nodes` that are stopped, and returns the ones that run but fail [`Probe::Startup`]:
     /// they are still catching up, or the ledger has no quorum.
     pub async fn start_nodes(&self, nodes: &[Node]) -> anyhow::Result<Vec<Node>> {
         let become_ready = async {
@@ -88,7 +90,10 @@ impl LocalCluster {
                 self.publish_addresses().await?;
                 timeout = CATCH_UP_TIMEOUT;
             }
-            self.wait_for_probe(nodes, Probe::Readiness, timeout, "catching up").await
+            let remaining =
+                self.wait_for_probe(nodes, Probe::Startup, timeout, "catching up").await?;
+            warn_of_suspensions(nodes).await?;
+            Ok(remaining)
         };
         self.supervise_start(nodes, become_ready).await
     }
@@ -259,6 +264,20 @@ impl LocalCluster {
             && Self::open(&self.layout.0)
                 .is_ok_and(|it| it.nodes.iter().all(|it| it.name != node.name))
     }
+}
+
+/// Prints a warning for each auditor among `nodes` that passes [`Probe::Startup`] but is not ready.
+async fn warn_of_suspensions(nodes: &[Node]) -> anyhow::Result<()> {
+    let auditors = nodes.iter().filter(|node| node.role == Role::Auditor);
+    let results = join_all(auditors.map(async |node| {
+        let result =
+            monitoring::check_probe(node.read_monitoring_address()?, Probe::Readiness).await;
+        if result.is_err_and(|error| monitoring::is_lasting_suspension(&error)) {
+            print_notice!("warning: {}: {LASTING_SUSPENSION_REASON}", node.name);
+        }
+        Ok(())
+    }));
+    results.await.into_iter().collect()
 }
 
 fn format_log_excerpt(node: &Node) -> String {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use curlew_auditor::LASTING_SUSPENSION_REASON;
 use curlew_messages::NodeId;
 use curlew_messages::block::Event;
 use curlew_messages::entry::EntryBody;
@@ -144,7 +145,7 @@ fn batch_expires_while_leaders_are_skipped_and_others_are_stopped() {
 fn auditor_is_not_ready_during_its_penalty() {
     let mut simulation = start_with_penalties(8);
     simulation.run_for(6000);
-    assert!(!simulation.is_auditor_ready(AuditorId(7)));
+    assert_eq!(simulation.check_auditor_readiness(AuditorId(7)), Err(LASTING_SUSPENSION_REASON));
     assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_auditor_ready(AuditorId(7))));
     assert_eq!(get_suspended(&simulation), []);
 }

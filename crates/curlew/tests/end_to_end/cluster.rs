@@ -2,8 +2,10 @@
 
 use std::net::TcpListener;
 
-use curlew::cluster::{LocalCluster, Topology};
+use curlew::cluster::{LocalCluster, PidFile, Topology};
 use curlew::policy::PolicyUpdate;
+use curlew_http::serve_monitoring;
+use curlew_node::LASTING_SUSPENSION_REASON;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -113,4 +115,34 @@ async fn failed_start_names_the_node_and_leaves_no_process() {
     cluster.write_file("cluster/nodes/f03-a1/node.key", "corrupt");
     cluster.run_command("cluster up").expect_error(&["f03-a1 exited", "node.key"]);
     assert_eq!(count_stopped_nodes(), 15);
+}
+
+#[test]
+fn up_and_start_do_not_wait_for_the_penalty_of_an_auditor() {
+    let cluster = TestCluster::start(2);
+    cluster.run_command("cluster stop f07-a1").expect_success();
+    // A mock replaces the auditor, since a long penalty takes minutes of faults.
+    let auditor = cluster.open_cluster().get_node("f07-a1").unwrap().clone();
+    let mut command = PidFile::create_command("sleep".as_ref());
+    command.arg("600");
+    auditor.pid_file().spawn_process(command, &auditor.log_file()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let address = auditor.read_monitoring_address().unwrap();
+    let check_readiness = || Err(LASTING_SUSPENSION_REASON.to_owned());
+    let _server =
+        runtime.block_on(serve_monitoring(address, check_readiness, String::new)).unwrap();
+
+    for command in ["cluster start f07-a1".to_owned(), TestCluster::format_up_arguments(2)] {
+        let output = cluster.run_command(&command);
+        let stderr = output.stderr.clone();
+        output.expect_success();
+        assert!(
+            stderr.contains(&format!("warning: f07-a1: {LASTING_SUSPENSION_REASON}")),
+            "{stderr}"
+        );
+        assert!(!stderr.contains("not ready"), "{stderr}");
+    }
+    let status = cluster.run_command("cluster status").expect_json();
+    let node = status["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "f07-a1");
+    assert_eq!(node.unwrap()["ready"], false);
 }
