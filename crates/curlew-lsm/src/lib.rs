@@ -11,6 +11,7 @@
 //!
 //! With several directories, each holds a copy of every run, and one copy repairs another.
 
+mod appender;
 mod error;
 mod filter;
 mod footer;

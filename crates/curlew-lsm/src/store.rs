@@ -225,8 +225,8 @@ impl Store {
         })
     }
 
-    /// Atomically inserts `rows` of a table, a key and a value. Its only I/O is an unsynced append to the
-    /// [log](Self::open_write_log).
+    /// Atomically inserts `rows` of a table, a key and a value. It performs no I/O, and its wait for the
+    /// [log](Self::open_write_log) is bounded.
     pub fn write(&self, rows: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
         let (rows, mut write_log) = (Vec::from_iter(rows), self.write_log.lock());
         if let Some(log) = write_log.as_mut().filter(|_| !rows.is_empty()) {
