@@ -27,7 +27,7 @@ import { getToken } from "./token.js";
  * @property {string} [time]
  * @property {Partial<Record<Rule, LatestReaudit>> & { incomplete?: boolean }} [reaudits]
  *
- * @typedef {Pick<Transaction, "verdicts" | "reaudits">} Audits
+ * @typedef {Pick<Transaction, "verdicts" | "reaudits" | "finality">} Audits
  *
  * @typedef {object} ReauditFailures
  * @property {Rule} rule

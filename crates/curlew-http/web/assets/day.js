@@ -60,6 +60,10 @@ let shownReport;
 /** When `shownReport` arrived. */
 let reportUnixMs = 0;
 let isRefreshing = false;
+/** Whether a row that is shown can still become voided or final. */
+let hasVoidableRow = false;
+/** Whether the latest "Show day" has failed because the overview was incomplete. */
+let isStalled = false;
 
 /** @param {string} text */
 function showNote(text) {
@@ -72,6 +76,16 @@ function queueAction(action) {
     .then(() => showNote("Loading…"))
     .then(action)
     .catch((error) => showNote(`No result: ${describeError(error)}.`));
+}
+
+/** Returns the last position of the ledger. A report that was fetched before covers no later one. */
+async function fetchLastPosition() {
+  const overview = await fetchOverview("5m");
+  if (overview.status.incomplete) {
+    isStalled = getElement("day-result").hidden;
+    throw new ApiError(503, "the ledger is stalled, or its latest blocks have not arrived");
+  }
+  return String(Math.max(overview.next_position - 1, 0));
 }
 
 /** @param {Transaction} transaction */
@@ -135,14 +149,20 @@ async function showPage(index) {
   if (start === undefined) return showPage(pageIndex);
   const { rows, next } = await fetchRows(start, PAGE_LENGTH + 1);
   const nextStart = rows.splice(PAGE_LENGTH).map((row) => row.position);
+  if (index !== pageIndex) getElement("day-violations").scrollTop = 0;
   [pageStarts, pageIndex] = [[...pageStarts.slice(0, index + 1), ...nextStart], index];
   const headings = ["Position", "Member", "Currency", "Ordered at", "Fails"];
-  getElement("day-violations").replaceChildren(
+  hasVoidableRow = rows.some((row) => row.finality === "voidable");
+  updateChildren(
+    getElement("day-violations"),
     rows.length > 0 ? createTable(headings, rows.map(createViolationRow)) : createNote("None."),
   );
-  getElement("day-violations").scrollTop = 0;
-  getElement("day-previous").toggleAttribute("disabled", index === 0);
-  getElement("day-next").toggleAttribute("disabled", nextStart.length === 0);
+  const [previousButton, nextButton] = [getElement("day-previous"), getElement("day-next")];
+  const focused = document.activeElement;
+  previousButton.toggleAttribute("disabled", index === 0);
+  nextButton.toggleAttribute("disabled", nextStart.length === 0);
+  if (focused === nextButton && nextStart.length === 0) previousButton.focus();
+  if (focused === previousButton && index === 0) nextButton.focus();
   const extent = nextStart.length > 0 ? "More follow." : `No more ${describeEnd(next)}`;
   showNote(`Page ${formatCount(index + 1)}: ${formatQuantity(rows.length, "row")}. ${extent}`);
 }
@@ -197,33 +217,63 @@ async function refreshReport() {
   const { date } = shownReport;
   isRefreshing = true;
   const [result] = await Promise.allSettled([fetchDayReport(date)]);
-  isRefreshing = false;
-  if (
-    result.status === "fulfilled" &&
-    shownReport.date === date &&
-    shownReport.status !== "closed"
-  ) {
-    renderReport({ ...shownReport, ...result.value });
+  if (result.status === "fulfilled") {
+    const report = result.value;
+    const showReport = () => {
+      if (shownReport?.date === date && shownReport.status !== "closed") {
+        renderReport({ ...shownReport, ...report });
+      }
+    };
+    // The heading says "final" only above the final list.
+    if (report.status === "closed") await refreshPage(showReport);
+    else showReport();
   }
+  isRefreshing = false;
+}
+
+/**
+ * Reloads the shown page up to the ledger's last position. A failure changes nothing.
+ * @param {() => void} [handleSuccess]
+ */
+function refreshPage(handleSuccess) {
+  lastAction = lastAction
+    .then(async () => {
+      if (getElement("day-result").hidden) return;
+      filter.to = await fetchLastPosition();
+      await showPage(pageIndex);
+      handleSuccess?.();
+    })
+    .catch(() => {});
+  return lastAction;
+}
+
+/** Reloads the shown page until none of its rows is voidable. */
+async function pollVoidableRows() {
+  // A dialog returns the focus only to a button that still exists.
+  const isVisible = !document.hidden && !document.querySelector("dialog[open]");
+  if (hasVoidableRow && isVisible && getToken()) await refreshPage();
+  setTimeout(pollVoidableRows, REPORT_INTERVAL_MS);
 }
 
 async function showDay() {
   const { date, member } = readForm();
   getElement("day-result").hidden = true;
-  const overview = await fetchOverview("5m");
-  if (overview.status.incomplete) {
-    throw new ApiError(503, "the ledger is stalled, or its latest blocks have not arrived");
-  }
-  filter = {
-    date,
-    failed: "true",
-    to: String(Math.max(overview.next_position - 1, 0)),
-    ...(member ? { member } : {}),
-  };
+  isStalled = false;
+  const [report] = await Promise.allSettled([fetchDayReport(date)]);
+  const to = await fetchLastPosition();
+  if (report.status === "rejected") throw report.reason;
+  filter = { date, failed: "true", to, ...(member ? { member } : {}) };
   pageStarts = [0];
-  renderReport({ date, member, ...(await fetchDayReport(date)) });
+  renderReport({ date, member, ...report.value });
   await showPage(0);
   getElement("day-result").hidden = false;
+  getElement("day-violations").scrollTop = 0;
+}
+
+/** Repeats a "Show day" that has failed in a stall. */
+export function retryStalledDay() {
+  if (isStalled) queueAction(showDay);
+  isStalled = false;
 }
 
 /** @param {FailedDay} day */
@@ -259,6 +309,7 @@ function formatCsvField(value) {
 async function exportRows() {
   const { date, member } = readForm();
   if (date !== filter.date || member !== (filter.member ?? "")) await showDay();
+  else if (shownReport?.status !== "closed") filter.to = await fetchLastPosition();
   const lines = [Object.keys(CSV_COLUMNS).join(",")];
   let page = { rows: /** @type {Transaction[]} */ ([]), next: 0 };
   do {
@@ -292,7 +343,10 @@ getElement("day-previous").addEventListener("click", () =>
   queueAction(() => showPage(pageIndex - 1)),
 );
 getElement("day-next").addEventListener("click", () => queueAction(() => showPage(pageIndex + 1)));
-getElement("day-export").addEventListener("click", () => queueAction(exportRows));
+getElement("day-export").addEventListener("click", () => {
+  if (/** @type {HTMLFormElement} */ (getElement("day-form")).reportValidity())
+    queueAction(exportRows);
+});
 getElement("day-violations").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) showLookup("position", target.value);
 });
@@ -303,3 +357,4 @@ getElement("failed-days").addEventListener("click", ({ target }) => {
   queueAction(showDay);
 });
 setInterval(refreshReport, REPORT_INTERVAL_MS);
+pollVoidableRows();

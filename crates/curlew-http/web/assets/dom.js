@@ -71,13 +71,17 @@ export function getValue(id) {
 
 /**
  * Replaces only the children that differ, so that a refresh keeps selections and tooltips and makes
- * a screen reader repeat nothing.
- * @param {Element} parent @param {...Element} children
+ * a screen reader repeat nothing. The focus moves from a replaced button to the one with its value.
+ * @param {HTMLElement} parent @param {...Element} children
  */
 export function updateChildren(parent, ...children) {
-  if (parent.childNodes.length !== children.length) return parent.replaceChildren(...children);
+  const focusedValue = parent.querySelector("button:focus")?.getAttribute("value");
+  if (parent.childNodes.length !== children.length) parent.replaceChildren(...children);
   children.forEach((child, index) => {
     const current = parent.childNodes[index];
     if (!current?.isEqualNode(child)) current?.replaceWith(child);
   });
+  if (!focusedValue) return;
+  const button = [...parent.querySelectorAll("button")].find((it) => it.value === focusedValue);
+  (button ?? parent).focus({ preventScroll: true });
 }

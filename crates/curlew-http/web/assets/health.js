@@ -192,11 +192,19 @@ function createHolderRows({ holders, firms }) {
     const severity = holderCount === COMMITTEE_SIZE ? "good" : "warning";
     return createRow(`${holderCount} holders`, count, severity);
   });
-  const excluded = formatQuantity(holders.unavailable_auditors.length, "unreachable auditor");
-  const exclusion = holders.unavailable_auditors.length > 0 ? `, without ${excluded}` : "";
-  const isOutdated = firms
-    .flatMap((firm) => firm.auditors)
-    .some((node) => isExcludedHolder(node) !== holders.unavailable_auditors.includes(node.name));
+  const auditors = firms.flatMap((firm) => firm.auditors);
+  const suspendedCount = auditors.filter(
+    (node) =>
+      node.is_connected && node.is_suspended && holders.unavailable_auditors.includes(node.name),
+  ).length;
+  const excluded = Object.entries({
+    "unreachable auditor": holders.unavailable_auditors.length - suspendedCount,
+    "suspended auditor": suspendedCount,
+  }).flatMap(([noun, count]) => (count > 0 ? formatQuantity(count, noun) : []));
+  const exclusion = excluded.length > 0 ? `, without ${excluded.join(" and ")}` : "";
+  const isOutdated = auditors.some(
+    (node) => isExcludedHolder(node) !== holders.unavailable_auditors.includes(node.name),
+  );
   const recount = isOutdated ? " Auditors have left or returned since. Counting again…" : "";
   return [
     ...rows,

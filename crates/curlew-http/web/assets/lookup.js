@@ -16,6 +16,7 @@ import { RULE_LABELS, createRuleVerdicts } from "./verdicts.js";
  * @property {string[]} signers
  * @property {number} acknowledgement_count
  * @property {boolean} [provisional]
+ * @property {Transaction["finality"]} [finality]
  */
 
 /** @type {Record<string, string>} */
@@ -29,7 +30,16 @@ const REFUSAL_EXPLANATIONS = {
   payment_limit: "its member has too many payments in that currency on that date",
   unknown_currency: "its currency has no minor units in ISO 4217",
   member_not_eligible: "its member or counterparty has been removed, or joins after its date",
+  voided: "its member voided this ID before the ledger accepted a payment with it",
 };
+
+const FINALITY_TEXTS = {
+  voidable: "voidable: its sender can still void it",
+  voided: "voided: it counts in no total, and must not be booked",
+  final: "final",
+};
+
+const POLL_INTERVAL_MS = 1000;
 
 const PROVISIONAL_WARNING =
   "The ledger has not recorded the verdicts yet, so a third party cannot tell this certificate from a forgery. Look it up again later.";
@@ -67,14 +77,17 @@ function createTransaction(transaction) {
   const facts = createFacts([
     ["Position", String(position)],
     ["Sent by", member],
+    ["Finality", FINALITY_TEXTS[transaction.finality]],
     ["Settlement", settlement_date ? `${settlement_date} in ${currency}` : "unknown"],
     ["Ordered at", time ? formatDateTime(Date.parse(time)) : "unknown"],
     ["Policy version", String(policy_version)],
     ...ruleFacts,
   ]);
   if (!reaudits?.incomplete) return [facts];
+  const subject =
+    transaction.finality === "voidable" ? "a void or a re-audit verdict" : "a re-audit verdict";
   return [
-    createWarning("The latest blocks are not confirmed, so a re-audit verdict may be missing."),
+    createWarning(`The latest blocks are not confirmed, so ${subject} may be missing.`),
     facts,
   ];
 }
@@ -102,13 +115,14 @@ function createCertificate(text) {
   const fileName = `certificate-${claims.position}.json`;
   const href = `data:application/json;charset=utf-8,${encodeURIComponent(text)}`;
   const summary = `It proves that ${claims.acknowledgement_count} holders stored their shares and ${claims.signers.length} signed the verdicts.`;
+  const { provisional, finality = "final" } = claims;
+  const title =
+    finality === "final"
+      ? `${provisional ? "Provisional" : "Final"} certificate of the first audit`
+      : `${provisional ? "Provisional certificate" : "Certificate"} of the first audit of a ${finality} payment`;
   return [
-    createElement(
-      "h3",
-      {},
-      `${claims.provisional ? "Provisional" : "Final"} certificate of the first audit`,
-    ),
-    ...(claims.provisional ? [createWarning(PROVISIONAL_WARNING)] : []),
+    createElement("h3", {}, title),
+    ...(provisional ? [createWarning(PROVISIONAL_WARNING)] : []),
     createElement("p", {}, summary),
     createTable(["Seat", "Auditor", "Signature"], rows),
     createFacts([["Network", createElement("code", {}, claims.network_id)]]),
@@ -151,12 +165,13 @@ function createCertificateRequest(position) {
 
 /**
  * Yields the successive contents of the dialog. The verdicts come from the listing, which has the
- * re-audits and needs no ledger node.
+ * re-audits and needs no ledger node. While the payment is voidable, it yields null for each poll
+ * without a change.
  * @param {number} position
  */
 async function* describePosition(position) {
   const { transactions, next } = await fetchListing(position);
-  const transaction = transactions.find((listed) => listed.position === position);
+  let transaction = transactions.find((listed) => listed.position === position);
   if (!transaction) {
     yield createMessage(
       next > position
@@ -165,6 +180,24 @@ async function* describePosition(position) {
     );
     return;
   }
+  yield describeTransaction(transaction);
+  while (transaction.finality === "voidable") {
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    // After a failed poll, the dialog still has the time of its content.
+    const page = await fetchListing(position).catch(() => null);
+    const latest = page?.transactions.find((listed) => listed.position === position);
+    if (latest && JSON.stringify(latest) !== JSON.stringify(transaction)) {
+      transaction = latest;
+      yield describeTransaction(latest);
+    } else {
+      yield null;
+    }
+  }
+}
+
+/** @param {Transaction} transaction */
+function describeTransaction(transaction) {
+  const { position } = transaction;
   const verdicts = [
     ...createTransaction(transaction),
     createNote(`As of ${formatTime(Date.now())}.`),
@@ -173,16 +206,15 @@ async function* describePosition(position) {
     const note = createNote(
       "The payment lost its holders, and the audit firms wrote it off. It has passed no rule and gets no certificate.",
     );
-    yield [...verdicts, note];
-    return;
+    return [...verdicts, note];
   }
   const commands = createReauditCommands(transaction);
   if (ownMember && transaction.member !== ownMember) {
-    yield [...verdicts, createCertificateRequest(position), ...commands];
-    return;
+    return [...verdicts, createCertificateRequest(position), ...commands];
   }
-  yield [...verdicts, createNote("Fetching the certificate…")];
-  yield [...verdicts, ...(await describeCertificate(position)), ...commands];
+  const certificate = createElement("div", {}, createNote("Fetching the certificate…"));
+  describeCertificate(position).then((content) => certificate.replaceChildren(...content));
+  return [...verdicts, certificate, ...commands];
 }
 
 /** Removes the spaces, invisible characters and quotes that copying adds. @param {string} text */
@@ -217,7 +249,7 @@ async function* describePayment(text) {
   const payment = await findPayment(text);
   if (!payment) {
     yield createMessage(
-      "This gateway knows no such payment. It knows only those of its own member, and none that it refused at submission.",
+      "This gateway knows no such payment. It knows only those of its own member, and none that it refused at submission. For another member's payment, open the page of its sender, or look it up by position.",
     );
   } else if (payment.status === "accepted") {
     yield* describePosition(payment.position);
@@ -242,7 +274,10 @@ export async function showLookup(kind, text) {
   dialog.showModal();
   try {
     const contents = isPosition ? describePositionText(text) : describePayment(text);
-    for await (const content of contents) showContent(content);
+    for await (const content of contents) {
+      if (lookupNumber !== lookupCount || !dialog.open) break;
+      if (content) showContent(content);
+    }
   } catch (error) {
     showContent(createMessage(`No result: ${describeError(error)}.`));
   }

@@ -2,7 +2,7 @@
 
 import { ApiError, describeError, fetchOverview, isGatewayOverview } from "./api.js";
 import { renderCustody } from "./custody.js";
-import { renderFailedDays } from "./day.js";
+import { renderFailedDays, retryStalledDay } from "./day.js";
 import { getElement, getValue } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 import { renderBanner, renderHealth } from "./health.js";
@@ -66,6 +66,7 @@ function renderOverview(overview) {
   renderTransactions(overview);
   renderViolations(overview);
   renderFailedDays(overview.failed_days);
+  if (!overview.status.incomplete) retryStalledDay();
 }
 
 /** @param {string} cause */

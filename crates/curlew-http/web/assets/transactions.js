@@ -67,7 +67,7 @@ function createFigures(overview) {
     0,
   );
   const otherFailures = Object.entries({
-    "in re-audits": reauditFailureCount,
+    "in re-audits (new or repeated)": reauditFailureCount,
     "of daily rules": dailyFailureCount,
   })
     .filter(([, count]) => count > 0)
@@ -126,7 +126,7 @@ function createTotals({ totals, reaudit_failures }) {
   const reauditNotes = RULE_LABELS.flatMap(([rule, label]) => {
     const count = reaudit_failures.find((failures) => failures.rule === rule)?.failure_count;
     if (!count) return [];
-    const text = `${label}: ${formatQuantity(count, "failure")} in re-audits, not counted above.`;
+    const text = `${label}: ${formatQuantity(count, "failure")} in re-audits. Those that also failed the first audit are counted above.`;
     return createElement("p", { class: "notice critical" }, text);
   });
   const [accepted, refused] = [totals.accepted_count, totals.refused_count].map(formatCount);

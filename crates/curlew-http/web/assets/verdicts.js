@@ -38,7 +38,10 @@ export function createRuleVerdicts({ verdicts, reaudits }, rule) {
   );
 }
 
-/** Names only the failed rules, so that no part of the list reads as a pass. @param {Audits} audits */
+/**
+ * Names only the failed rules, so that no part of the list reads as a pass, and a finality other than `final`.
+ * @param {Audits} audits
+ */
 export function createFailures(audits) {
   const failures = RULE_LABELS.filter(([rule]) => hasFailure(audits, rule)).map(([rule, label]) => {
     const item = createElement("li", {}, createVerdict("fail", label));
@@ -49,5 +52,6 @@ export function createFailures(audits) {
     }
     return item;
   });
+  if (audits.finality !== "final") failures.push(createElement("li", {}, audits.finality));
   return createElement("ul", { class: "verdict-list" }, ...failures);
 }

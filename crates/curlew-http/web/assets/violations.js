@@ -64,13 +64,8 @@ function renderRows(selection) {
     const button = createElement("button", { class: "link", value: position }, String(position));
     return [button, member, createFailures(transaction)];
   });
-  const focusedPosition = list.querySelector("button:focus")?.getAttribute("value");
   const table = createTable(["Position", "Member", "Fails"], rows);
   updateChildren(list, ...(rows.length > 0 ? [table] : []));
-  if (focusedPosition) {
-    const target = list.querySelector(`button[value="${focusedPosition}"]`) ?? list;
-    /** @type {HTMLElement} */ (target).focus({ preventScroll: true });
-  }
   getElement("violations-extent").textContent = describeExtent(selection);
   shownFailureCount = countFailures(selection);
 }
