@@ -138,7 +138,7 @@ fn select_positions(index: &Index, from: u64, filter: ListingFilter) -> io::Resu
 }
 
 /// Returns the payment at `position` of `batch`, if it is accepted.
-fn describe_payment(batch: &BatchRecord, position: u64) -> Option<ListedTransaction> {
+pub(crate) fn describe_payment(batch: &BatchRecord, position: u64) -> Option<ListedTransaction> {
     let state = batch.get_state(position);
     state.get_position().filter(|_| !batch.is_statement(position))?;
     Some(ListedTransaction {

@@ -16,6 +16,7 @@ use curlew_rules::SettlementDate;
 
 use crate::index::Index;
 use crate::job_summaries::{summarize_campaigns, summarize_reaudit};
+use crate::listing::describe_payment;
 use crate::listing::{add_reaudits, read_transactions};
 use crate::summary::Summary;
 
@@ -125,9 +126,17 @@ pub fn read_violations(
         let get_name = |member| network.get_name(NodeId::Gateway(member));
         transactions.iter().map(|listed| listed.to_transaction(get_name(listed.member))).collect()
     };
-    let violations = (summary.list_violations()).map(|it| {
-        ListedTransaction::new(it.position, it.member, it.policy_version, Some(it.outcome))
-    });
+    let mut violations = Vec::new();
+    for it in summary.list_violations() {
+        let mut violation =
+            ListedTransaction::new(it.position, it.member, it.policy_version, Some(it.outcome));
+        // The summary has no finality, which changes after the verdict.
+        let batch = index.get_batch(it.position)?;
+        if let Some(listed) = batch.and_then(|batch| describe_payment(&batch, it.position)) {
+            violation.finality = listed.finality;
+        }
+        violations.push(violation);
+    }
     let mut reaudit_failures = Vec::new();
     for (rule, tally) in ReauditRule::ALL.into_iter().zip(&summary.reaudit_tallies) {
         let positions: Vec<_> = tally.positions.iter().rev().copied().collect();
@@ -143,11 +152,7 @@ pub fn read_violations(
         });
     }
     Ok((
-        describe_all(add_reaudits(
-            index,
-            KeyEncodingStart::from_network(network),
-            violations.collect(),
-        )?),
+        describe_all(add_reaudits(index, KeyEncodingStart::from_network(network), violations)?),
         reaudit_failures,
     ))
 }

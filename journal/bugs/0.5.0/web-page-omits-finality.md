@@ -5,6 +5,7 @@
 | symptom | cause | fix |
 | --- | --- | --- |
 | A voided payment had three passes and a "Final certificate". | Only the export read `finality`, and the dialog never refreshed. | The dialog and both lists show it, and poll once a second while a payment is voidable. |
+| `/v1/overview` called every violation `final`. The new browser test found this. | Its rows came from the summary, which has no finality. | It reads the batch of each, at most 60 for an overview. After a start from a segment, that can need a ledger node. |
 | A day that closed on the page listed and exported 6 of 8 violations. | The last position was fixed at "Show day". | The list is reloaded before the heading says "final", and an export of an open day reads the last position anew. |
 | The focus dropped to the body. | Its button was disabled or replaced. | `updateChildren` restores it for every table, and the paging buttons pass it on. |
 | Failures of re-audits read as further violations. | The text said "not counted above". | It says that they overlap. The overview has no count of the overlap. |
