@@ -77,4 +77,5 @@ These changes came later, and have had no review:
 | `payment_keeps_its_former_id_after_a_byte_order_mark_or_the_loss_of_its_key` | Weaker: new ids with that mark are refused, so no process test repeats an accepted one. A unit test has the former ids. |
 | `retries_exclude_two_liars_that_make_their_victims_suspects` | Restored as this review asks, after a further fix of the product. |
 | `processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals` | It bounds every kind of claim in each interval. A constant bound cannot hold, since probes are periodic. |
+| `release_0_4::killed_cluster_keeps_its_answers_…`, and the fault tool's check of stored records | They expect the key encoding of each position's member version, and the re-audit's mark exactly from version 5 on. |
 | K1's expected failure | Restored, with two unlikely candidates. |

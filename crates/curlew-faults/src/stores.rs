@@ -157,13 +157,17 @@ pub fn check_stored_records(cluster: &LocalCluster, records: &[Record]) -> anyho
     if honest.map(|(_, auditor, _)| auditor.firm).collect::<BTreeSet<_>>().len() < THRESHOLD {
         liars.clear();
     }
+    // The member version, and with it the keys of a payment, can have changed since `cluster` was opened.
+    let latest = LocalCluster::open(&cluster.layout().0)?;
     let mut checked_count = 0;
     RecordReader::new(cluster, &liars)?.read_records(|stored| {
         let position = stored.info.position;
         if let Some(payment) = payments.get(&position).filter(|_| stored.holder_count >= THRESHOLD)
         {
             ensure!(
-                stored.matches_payment(payment),
+                stored.matches_payment(
+                    &payment.to_encoding(latest.network().get_key_encoding(position))
+                ),
                 "the stored record at position {position} is not the submitted payment"
             );
             checked_count += 1;

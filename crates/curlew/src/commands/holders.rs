@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Context;
 use clap::Args;
 use curlew_client::api::{HolderCounts, TimeRange, TransactionHolders};
+use curlew_ledger_client::wait_for_response;
 use curlew_messages::{AuditorId, NodeId};
 use curlew_operator::ledger_reader::LedgerReader;
 
@@ -60,7 +61,7 @@ async fn list_stopped_auditors(source: &mut Source) -> anyhow::Result<Vec<String
             let query = reader
                 .session_mut()
                 .retry_query(|it| async move { it.client.fetch_silent_auditors().await });
-            let silent = query.await.into_iter();
+            let silent = wait_for_response(query).await?.into_iter();
             silent.map(|auditor| reader.network().get_name(NodeId::Auditor(auditor))).collect()
         }
     })

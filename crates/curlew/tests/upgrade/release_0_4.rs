@@ -39,8 +39,15 @@ fn list_decided_files() -> Vec<(&'static str, String)> {
     PAYMENT_FILES.into_iter().zip(fixture::list_payment_files()).chain(own_files).collect()
 }
 
-/// Checks that each command repeats the answer of release 0.4.0.
-fn check_commands(cluster: &TestCluster) {
+/// Checks that each command repeats the answer of release 0.4.0. Its keys are of an earlier encoding once
+/// `is_upgraded`.
+fn check_commands(cluster: &TestCluster, is_upgraded: bool) {
+    let mut rows = cluster.run_command("reaudit --rule sanctions --policy-version 2").expect_rows();
+    for row in &mut rows {
+        assert_eq!(row["earlier_key_encoding"], is_upgraded, "{row}");
+        row["earlier_key_encoding"] = false.into();
+    }
+    check_answer("reaudit", &rows.into());
     for (name, file) in list_decided_files() {
         let actual = cluster.run_command(&format!("submit {file} --wait")).expect_json();
         check_answer(&format!("submit-{name}"), &actual);
@@ -48,7 +55,6 @@ fn check_commands(cluster: &TestCluster) {
     let accepted = format!("advice verify {DIRECTORY}/advices/closed-day.json --idempotency-key");
     for (name, arguments) in [
         ("voids", format!("void {DIRECTORY}/inputs/voids.csv")),
-        ("reaudit", "reaudit --rule sanctions --policy-version 2".into()),
         ("report-closed-day", format!("day report {CLOSED_DATE}")),
         ("totals-open-day", format!("day totals {OPEN_DATE} --member m01")),
         ("totals-voids", format!("day totals {VOID_DATE} --member m01")),
@@ -73,9 +79,9 @@ fn upgrade_cluster(cluster: &TestCluster) {
 #[test]
 fn killed_cluster_keeps_its_answers_before_and_after_the_activation() {
     let (cluster, _) = start_cluster();
-    check_commands(&cluster);
+    check_commands(&cluster, false);
     upgrade_cluster(&cluster);
-    check_commands(&cluster);
+    check_commands(&cluster, true);
     for name in ["missing-seat", "voided", "closed-day", "reaudit"] {
         let arguments = format!(
             "verify {DIRECTORY}/certificates/{name}.json --genesis {DIRECTORY}/genesis.json --output json"
