@@ -55,7 +55,7 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | tests not seen failing | Many of those for P3, P9, P22, P25 to P28, P37 to P39, P41, P42 and P46. Their scripts did fail. |
 | weaker tests | [The review](changed-tests-review-0.5.0.md) lists them. No scenario has a divergence in an unprepared upgrade. K40 to K52 have no expected-failure test. |
 | history checker | No rule yet for a stale `voidable`, a refusal before an acceptance, a late breach or another member's `pending`. `upgrade/rolling` has no voids; a tester's histories had them. |
-| tests that failed once under that load | `client_gets_the_receipt_after_cancelled_calls`, `thousands_of_submissions_share_one_connection` and the page's export of an edited form; two upgrade scenarios, in which a restarted ledger node took 67 and 123 s to be ready. No cause is known. |
+| tests that failed once under that load | `client_gets_the_receipt_after_cancelled_calls`, `thousands_of_submissions_share_one_connection` and the page's export of an edited form; two upgrade scenarios, in which a restarted ledger node took 67 and 123 s to be ready. No cause is known; all passed on an otherwise idle machine. |
 | testers' leads | 4 of 10 ledger nodes restored from backups halt the ledger. A refresh across a broken link left 1,180 rows with 6 holders. Pauses alone mark failed statements `unverified`. Written-off payments keep shares that no refresh erases. A cover payment and its pacs.009 both count. `2027-01-1` at the end of a cut file is read as a date. Two ledger nodes logged a corrupt segment without a fault. A submission whose token is revoked gets 401 and can be accepted. |
 
 ## Targets, as measured for release 0.4.0

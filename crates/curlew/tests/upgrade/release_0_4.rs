@@ -58,10 +58,13 @@ fn check_commands(cluster: &TestCluster, is_upgraded: bool) {
         ("report-closed-day", format!("day report {CLOSED_DATE}")),
         ("totals-open-day", format!("day totals {OPEN_DATE} --member m01")),
         ("totals-voids", format!("day totals {VOID_DATE} --member m01")),
-        ("advice-closed-day", format!("{accepted} first")),
     ] {
         check_answer(name, &cluster.run_command(&arguments).expect_json());
     }
+    let mut receipts = cluster.run_command(&format!("{accepted} first")).expect_json();
+    let marks = receipts[0]["sanctions_reaudit_marks"].take();
+    assert_eq!(marks, json!(is_upgraded.then_some("earlier_key_encoding")));
+    check_answer("advice-closed-day", &receipts);
     cluster.run_command(&format!("{accepted} second")).expect_error(&["409"]);
     for name in ["missing-seat", "message"] {
         let arguments =
