@@ -69,7 +69,7 @@ One liar is also enough, where the entry and `consensus.md` speak of several. So
 
 ## After this review
 
-These changes came later, and have had no review:
+These changes came later, and only that of `refusal` has had a review:
 
 | test | change |
 | --- | --- |
@@ -78,4 +78,5 @@ These changes came later, and have had no review:
 | `retries_exclude_two_liars_that_make_their_victims_suspects` | Restored as this review asks, after a further fix of the product. |
 | `processes_that_reach_only_the_ledger_fence_each_other_at_doubling_intervals` | It bounds every kind of claim in each interval. A constant bound cannot hold, since probes are periodic. |
 | `release_0_4::killed_cluster_keeps_its_answers_…`, and the fault tool's check of stored records | They expect the key encoding of each position's member version, and the re-audit's mark exactly from version 5 on. |
+| the scenario `refusal` | It repeats an empty listing for up to 60 s, after one failure at a load average of 118 whose cause is not confirmed. Another model found the single read wrong, since a listing ends at an undecided position, and asked that errors are not repeated. They are not. |
 | K1's expected failure | Restored, with two unlikely candidates. |

@@ -1,7 +1,7 @@
 # Status of release 0.5.0
 
 The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K ids those of [the known issues](../docs/known-issues.md), and [bugs/0.5.0](bugs/0.5.0) has the entries.
-"Fixed" means that the bug's scripts exited with 0 on a development build near the fix, on a machine with a load average of 100 to 470. They have not all run on one commit.
+"Fixed" means that the bug's scripts exited with 0 on a development build near the fix, on a machine with a load average of 100 to 470. On f770336b, 52 of them ran again: 51 exited with 0, and `lookup_fails_at_proxy_goaway` had not ended after 150 s.
 
 ## Bugs
 

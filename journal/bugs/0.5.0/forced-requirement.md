@@ -7,3 +7,5 @@ Test: `forced_requirement_completes_no_unforced_approvals`.
 
 `protocol status` also omitted stopped replicas (N27), because only `require` fetched their number. It now does so whenever the ledger answers.
 The other half of N27 remains a choice: the 90 days for members are the firms' agreement, and `require` is refused while any gateway lags.
+
+That fetch first had the usual timeout of 60 s. When the ledger halted just after a confirmed block, `protocol status` waited that long, and `upgrade/divergent-result` failed. It now waits 2 s.

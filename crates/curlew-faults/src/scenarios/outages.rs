@@ -148,8 +148,14 @@ pub async fn run_refusal(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.restart_nodes(&lost).await?;
     testbed.expect_service(BASELINE_DURATION).await?;
     let (first, last) = (refused.first().copied().unwrap_or(0), refused.last().copied());
-    let page = testbed.recorder.read_page(testbed.get_reader(), first, 1).await?;
-    let next = page.transactions.first().context("nothing is accepted after the outage")?.position;
+    // A listing ends at the first undecided position, and the outage's last batch may not have expired yet.
+    let listing = wait_until(async || {
+        let result = testbed.recorder.read_page(testbed.get_reader(), first, 1).await;
+        let is_empty = result.as_ref().is_ok_and(|page| page.transactions.is_empty());
+        ensure!(!is_empty, "nothing is accepted after the outage");
+        Ok(result)
+    });
+    let next = listing.await??.transactions[0].position;
     ensure!(Some(next) > last, "position {next} of the outage is listed");
     let durations_ms = testbed.recorder.list_payments(burst).into_iter();
     let max_ms = durations_ms.filter_map(|p| Some(p.finished_ms? - p.due_ms)).max().unwrap_or(0);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use clap::{Args, Subcommand};
-use curlew_ledger_client::{LedgerSession, wait_for_response};
+use curlew_ledger_client::LedgerSession;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::upgrade::ProtocolChange;
 use curlew_operator::progress;
@@ -13,6 +13,9 @@ use curlew_operator::releases::{ProtocolStatus, Releases};
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_json};
+
+/// The ledger can halt just after it has confirmed a block, and the command must then still answer.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]
 pub enum ProtocolCommand {
@@ -84,7 +87,7 @@ pub async fn run_protocol_command(command: ProtocolCommand, format: Format) -> a
 async fn fetch_status(session: &mut LedgerSession) -> ProtocolStatus {
     let releases = Releases::fetch(session).await;
     let status = match session.check_recency() {
-        Ok(_) => wait_for_response(session.get_status()).await.ok(),
+        Ok(_) => tokio::time::timeout(STATUS_TIMEOUT, session.get_status()).await.ok(),
         Err(_) => None,
     };
     releases.with_replica_counts(status.map_or(Vec::new(), |it| it.replica_counts)).to_status()
