@@ -26,7 +26,7 @@ No timer came. Tests reach these states with scaled layouts (`max_recent_version
 | A loss, drain or refresh | It scans every position, in at least one job for each 1.5 million. |
 | Absent holders | They count as present in the order of a repair. |
 | Summaries of re-audits | Kept for ever, since certificates need them. With the window they grow linearly. Gateways could keep only the latest. |
-| An empty gateway | A sole one [admits payments at once](skipped-log.md). Replicas that are all empty wait for their imports, and so does a gateway with an old disk for its gap. Each copies the state rows of all days. |
+| An empty gateway | A sole one [admits payments at once](skipped-log.md). So does one [with an old disk](bugs/0.5.0/gateway-imports-before-it-admits.md). Replicas that are all empty wait for their imports. Each copies the state rows of all days. |
 | A cheaper test against few added keys | Not built. By count, a key takes 11 multiplied words against one added key and 43 against 100. Testing only fingerprints would take about 3 and 35, but is inexact and needs a second pass. The polynomial of a record's 12 keys, evaluated at each listed key, would take 68 words a record against one key and 552 against 100, where the present circuit takes about 130 and 500. On one random word of each key it takes 276 against 100, and is inexact too. |
 | The five lists of rows to repair | Not merged. Snapshots of version 3 fix their layout. |
 | A generator of long histories | Not built, so no replacement of 175 million rows has run, and the figures for ten years in docs/history.md are extrapolated. [The largest checked replacement](resharing-volume.md#a-replacement-checked-on-disk) at 12 keys had 2 million. `reshare.sh` fills at 20,000 payments a second and can keep the result. |

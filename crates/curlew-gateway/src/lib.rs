@@ -174,8 +174,8 @@ impl Gateway {
         self
     }
 
-    /// Makes a sole gateway with an empty index [skip its member's log](curlew_indexer::skipped_log) if the ledger has
-    /// more than `position_count` positions. The caller must then resolve subjects and import that log.
+    /// Makes a sole gateway [skip its member's log](curlew_indexer::skipped_log) if its index lacks more than
+    /// `position_count` positions. The caller must then resolve subjects and import that log.
     pub fn with_max_imported_positions(mut self, position_count: u64) -> Self {
         self.ledger.catch_up.max_imported_position_count = position_count;
         self

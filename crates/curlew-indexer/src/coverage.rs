@@ -37,6 +37,7 @@ impl RowKind {
                     crate::open_totals::KEY,
                     IMPORT_PROGRESS_KEY,
                     crate::skipped_log::KEY,
+                    crate::skipped_log::GAP_KEY,
                     crate::skipped_log::WINDOW_KEY,
                     crate::stored_acceptances::KEY,
                     crate::unsettled_batches::KEY,

@@ -18,7 +18,6 @@ use crate::coverage::{IMPORT_PROGRESS_KEY, RowKind};
 use crate::index::{Cursor, Index, Row, Table};
 use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
 use crate::replay::{CurrentSessions, IndexSummary};
-use crate::skipped_log::SkippedLog;
 use crate::unsettled_batches::UnsettledBatches;
 
 /// What the cursor reads.
@@ -49,27 +48,19 @@ pub struct Import {
     log: MemberLog,
     nonces: SessionNonces,
     progress: LogProgress,
-    /// Whether the log is left to a [`SkippedLog`].
-    skips_log: bool,
+    /// Whether the log is left to a [background import](crate::skipped_log).
+    pub skips_log: bool,
 }
 
 impl Import {
-    /// Starts to import `segment` into the `index` of `member`. With `may_skip_log`, an empty index gets
-    /// a [`SkippedLog`] in place of the member's log.
-    pub fn start(
-        index: Index,
-        member: MemberId,
-        segment: CertifiedSegment,
-        may_skip_log: bool,
-    ) -> io::Result<Self> {
+    /// Starts to import `segment` into the `index` of `member`.
+    pub fn start(index: Index, member: MemberId, segment: CertifiedSegment) -> io::Result<Self> {
         let coverage = index.get_coverage()?.add_segment(segment);
         let coverage = Coverage { imported: Some(segment.header), is_importing: true, ..coverage };
         index.write(vec![coverage.to_row()])?;
         let start = index.get_cursor()?;
         let heights = start.get_indexed_height() + 1..=segment.header.last_height;
         let progress = index.get_row::<LogProgress>(Table::Progress, IMPORT_PROGRESS_KEY)?;
-        // The rows of an interrupted import would hide the later ones of a skipped log.
-        let skips_log = may_skip_log && start.height == 0 && progress.is_none();
         let progress = progress.filter(|it| heights.contains(&it.height)).unwrap_or_default();
         Ok(Self {
             start,
@@ -82,8 +73,18 @@ impl Import {
             log: MemberLog::default(),
             nonces: SessionNonces::default(),
             progress,
-            skips_log,
+            skips_log: false,
         })
+    }
+
+    /// Returns the number of positions between the index and the end of the segment.
+    pub fn count_missing_positions(&self) -> u64 {
+        self.segment.header.next_position.saturating_sub(self.start.next_position)
+    }
+
+    /// Whether the index has no row of a payment.
+    pub fn is_index_empty(&self) -> bool {
+        self.start.height == 0 && self.progress.height == 0
     }
 
     /// Whether the index is at the segment's last block.
@@ -196,10 +197,12 @@ impl Import {
             let barred = &batch.exclusions.barred;
             rows.extend(self.progress.build_group_rows(self.member, batch.first_position, barred));
         }
-        rows.extend(has_skipped_log.then(|| SkippedLog::build_row(self.segment.header)));
         let unsettled = UnsettledBatches::new(&summary.unsettled_batches, cursor.next_position);
         rows.extend([unsettled.to_row(), cursor.to_row(), coverage.to_row()]);
-        self.index.write(rows)
+        match has_skipped_log {
+            true => self.index.skip_log(&self.start, self.segment.header, rows),
+            false => self.index.write(rows),
+        }
     }
 }
 

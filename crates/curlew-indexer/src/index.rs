@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use curlew_crypto::Digest;
 use curlew_messages::block::{Batch, PolicyId};
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::SessionId;
 use crate::backlog::BacklogCache;
 pub use crate::batch::{BatchOrigin, BatchRecord};
-use crate::skipped_log::Unresolved;
+use crate::skipped_log::{SkipState, Unresolved};
 use crate::subjects::Subject;
 use crate::summary::Summary;
 
@@ -54,7 +54,7 @@ pub enum Table {
     MovedRanges,
     /// The same for each write-off.
     WrittenOffRanges,
-    /// The payment rows of a [skipped log](crate::skipped_log), which those of [`Self::Payments`] replace.
+    /// The payment rows of a [skipped log](crate::skipped_log).
     SkippedPayments,
     /// The results of the queries for the subjects in that log, and its orphaned batches.
     Lookups,
@@ -258,9 +258,7 @@ impl PaymentRow {
 pub struct Index(
     pub(crate) Arc<dyn KeyValueStore>,
     pub(crate) Arc<BacklogCache>,
-    /// Set once it is certain that the index has no [skipped log](crate::skipped_log), which saves a read in
-    /// the lookup of each new payment.
-    pub(crate) Arc<AtomicBool>,
+    pub(crate) Arc<SkipState>,
 );
 
 impl Index {
@@ -285,9 +283,10 @@ impl Index {
     /// Returns the latest ordered attempt with `tag`, which is an id tag or a content tag of `subject`. It can fail
     /// with [`Unresolved`].
     pub fn get_attempt(&self, subject: Subject, tag: Tag) -> io::Result<Option<PaymentRow>> {
-        match self.get_row(Table::Payments, &tag.0)? {
-            None => self.get_skipped_attempt(subject, tag),
-            row => Ok(row),
+        let row = self.get_row(Table::Payments, &tag.0)?;
+        match self.get_skipped_log()? {
+            Some(log) => log.find_attempt(self, subject, tag, row),
+            None => Ok(row),
         }
     }
 
@@ -312,9 +311,9 @@ impl Index {
 
     /// Returns whether `id_tag` is new and needs no [`Self::prefetch_payments`]. It performs no I/O.
     pub fn prefetch_new_payment(&self, id_tag: Tag) -> bool {
-        let Self(store, _, skips_no_log) = self;
+        let Self(store, _, skip_state) = self;
         store.prefetch_absence(Table::Payments, &id_tag.0)
-            && (skips_no_log.load(Ordering::Relaxed)
+            && (skip_state.has_no_log.load(Ordering::Relaxed)
                 || store.prefetch_absence(Table::SkippedPayments, &id_tag.0))
     }
 

@@ -50,6 +50,11 @@ impl Stored<'_> for LogProgress {
 }
 
 impl LogProgress {
+    /// Starts with the chunks after `height`.
+    pub(crate) fn from_height(height: u64) -> Self {
+        Self { height, ..Self::default() }
+    }
+
     /// Takes the next `batch` of the log, and returns its rows except [`build_batch_row`].
     pub(crate) fn add_batch(
         &mut self,

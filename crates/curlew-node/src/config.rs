@@ -147,16 +147,16 @@ pub struct GatewayConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ImportConfig {
-    /// If the ledger has more positions, a sole gateway admits payments before it has imported the earlier ones.
+    /// A sole gateway whose index lacks more positions admits payments before it has imported them.
     pub max_position_count: u64,
     /// The pause before each step of that import, which limits its share of the disk and the downlink.
     pub pause_ms: u64,
 }
 
 impl Default for ImportConfig {
-    /// So many positions take at most 10 s to import.
+    /// So many positions take at most 2.5 s to import.
     fn default() -> Self {
-        Self { max_position_count: 1 << 22, pause_ms: 0 }
+        Self { max_position_count: 1 << 20, pause_ms: 0 }
     }
 }
 

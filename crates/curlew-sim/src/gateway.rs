@@ -148,17 +148,23 @@ impl GatewayNode {
             let gap = if self.has_started { AdviceGap::Loss } else { AdviceGap::BeforeFirstStart };
             self.advice_log = AdviceLog { gap: Some(gap), ..AdviceLog::default() };
         }
-        let mut writes = std::mem::take(&mut *self.store.lock_writes());
-        self.store.rows.lock_rows().clear();
-        let unflushed_count = writes.len() - self.store.flushed_count.load(Ordering::Relaxed);
+        let write_count = self.store.lock_writes().len();
+        let unflushed_count = write_count - self.store.flushed_count.load(Ordering::Relaxed);
         let lost_count = match disk_state {
             DiskState::Current => {
                 random.random_range(0..=MAX_UNSYNCED_WRITE_COUNT).min(unflushed_count)
             }
-            DiskState::Old => random.random_range(0..=writes.len()),
-            DiskState::Empty => writes.len(),
+            DiskState::Old => random.random_range(0..=write_count),
+            DiskState::Empty => write_count,
         };
-        writes.truncate(writes.len().saturating_sub(lost_count));
+        self.truncate_index(write_count.saturating_sub(lost_count));
+    }
+
+    /// Keeps only the first `write_count` writes of the index.
+    fn truncate_index(&self, write_count: usize) {
+        let mut writes = std::mem::take(&mut *self.store.lock_writes());
+        self.store.rows.lock_rows().clear();
+        writes.truncate(write_count);
         self.store.flushed_count.fetch_min(writes.len(), Ordering::Relaxed);
         writes.into_iter().for_each(|rows| self.store.write(rows).expect("it is in memory"));
     }
@@ -318,6 +324,16 @@ impl Simulation {
     /// Returns the index of `member`'s first gateway.
     pub fn get_index(&self, member: MemberId) -> Index {
         self.add_segments(&self.gateways[&NodeId::Gateway(member)].get_index())
+    }
+
+    /// Returns the number of writes that the index of `gateway` has had.
+    pub fn count_index_writes(&self, gateway: NodeId) -> usize {
+        self.gateways[&gateway].store.lock_writes().len()
+    }
+
+    /// Resets the index of `gateway`, which is down, to an earlier [`Self::count_index_writes`].
+    pub fn restore_index(&mut self, gateway: NodeId, write_count: usize) {
+        self.gateways[&gateway].truncate_index(write_count);
     }
 
     /// Stalls the flushes of the index of `gateway`, or completes them.

@@ -53,8 +53,9 @@ impl Simulation {
             Request::VoidPayments(id_tags) => id_tags.iter().copied().map(Subject).collect(),
             _ => return,
         };
-        SkippedLog::retain_unresolved(&index, &mut subjects).expect("the index is valid");
-        let (query, mut replies) = (log.create_query(&subjects), ChunkReplies::default());
+        log.retain_unresolved(&index, &mut subjects).expect("the index is valid");
+        let (query, mut replies) =
+            (log.create_query(&Vec::from_iter(subjects)), ChunkReplies::default());
         let lies = self.config.faulty_ledger_nodes.keys().map(|&firm| (firm, Vec::new()));
         let honest =
             self.servers.keys().filter(|&&it| !self.config.is_byzantine(NodeId::Ledger(it)));
@@ -65,7 +66,7 @@ impl Simulation {
         if let Some(heights) =
             all.find_map(|(firm, it)| replies.add_reply(self.network(), firm, it))
         {
-            SkippedLog::store_lookups(&index, member, &history, &subjects, &heights)
+            SkippedLog::store_lookups(&index, member, &history, &query, &heights)
                 .expect("the segments have the chunks");
         }
     }

@@ -25,7 +25,9 @@ use crate::keys::MemberKeys;
 const MAX_EMPTY_REPLAY_COUNT: u64 = 256;
 /// The same for any other gateway. After an import, the index no longer answers for the earlier batches
 /// of other members, so a short absence causes none.
-const MAX_REPLAY_COUNT: u64 = 2048;
+const MAX_REPLAY_COUNT: u64 = 1024;
+/// The same limit on the positions of those blocks, whose records the gateway downloads and verifies.
+const MAX_REPLAY_POSITION_COUNT: u64 = 1 << 19;
 /// After this long, the next ledger node is asked too. A late reply still counts.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
 /// The process's other queries count their request ids from 0.
@@ -33,7 +35,7 @@ const FIRST_REQUEST_ID: u64 = 1 << 63;
 
 pub(crate) struct CatchUp {
     max_replay_count: u64,
-    /// With more positions, an empty index skips the member's log.
+    /// An index that lacks more positions skips the member's log.
     pub(crate) max_imported_position_count: u64,
     /// Whether the index may have a skipped log without which the process must not open a session.
     awaits_skipped_log: bool,
@@ -41,6 +43,10 @@ pub(crate) struct CatchUp {
     is_required: bool,
     import: Option<Import>,
     connected_firms: BTreeSet<FirmId>,
+    /// The ledger nodes that have named their latest segment, or said that they have none.
+    answering_firms: BTreeSet<FirmId>,
+    /// Whether a tick has compared the index with the offers of `f + 1` of them.
+    has_compared_offers: bool,
     /// The unverified certification that each ledger node has shown since the last tick.
     offers: BTreeMap<FirmId, Box<CertifiedEvent>>,
     /// Selects the ledger node that is asked for blobs.
@@ -65,6 +71,8 @@ impl CatchUp {
             is_required: writer.index().get_coverage()?.is_importing,
             import: None,
             connected_firms: BTreeSet::new(),
+            answering_firms: BTreeSet::new(),
+            has_compared_offers: false,
             offers: BTreeMap::new(),
             source_index,
             request_id: FIRST_REQUEST_ID,
@@ -117,13 +125,16 @@ impl LedgerView {
         outbox: &mut Outbox,
     ) -> Result<bool, GatewayError> {
         match reply {
-            SegmentReply::Latest(Some(event)) => self.catch_up.add_offer(firm, event),
+            SegmentReply::Latest(event) => {
+                self.catch_up.answering_firms.insert(firm);
+                self.catch_up.offers.extend(event.map(|event| (firm, event)));
+            }
             SegmentReply::Blobs(blobs)
                 if request_id == self.catch_up.request_id
                     && self.catch_up.asked_firms.remove(&firm) =>
             {
                 let was_importing = self.catch_up.is_importing();
-                self.add_blobs(&blobs, outbox)?;
+                self.add_blobs(&blobs)?;
                 // The node that was asked lacks the first blob, so the next tick asks another.
                 if self.catch_up.get_source() == Some(firm)
                     && let Some((_, deadline_ms)) = &mut self.catch_up.request
@@ -159,16 +170,33 @@ impl LedgerView {
                 return Err(GatewayError::Pruned { height });
             }
             info!(height, last_height = segment.header.last_height, "starting from a segment");
-            // The other replicas serve the member meanwhile.
-            let may_skip_log = !self.is_replicated()
-                && segment.header.next_position > self.catch_up.max_imported_position_count;
-            let index = self.index_writer.index().clone();
-            let import = Import::start(index, self.member, segment, may_skip_log)?;
+            let import = Import::start(self.index_writer.index().clone(), self.member, segment)?;
+            // The later blocks, their roster and their policy arrive during the import.
+            self.follower.restart_at(segment.header.last_height, outbox);
             (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
             self.catch_up.request = None;
         }
+        self.catch_up.has_compared_offers = self.follower.beacon_key().is_some()
+            && self.catch_up.answering_firms.len() > self.network.max_faulty_firm_count();
         self.request_blobs(now_ms, outbox);
         Ok(())
+    }
+
+    /// Whether the index is empty, and must stay so until the gateway knows whether it starts from a segment.
+    pub(super) fn is_awaiting_offers(&self) -> bool {
+        self.height() == 0
+            && !self.catch_up.has_compared_offers
+            && self.follower.count_outstanding_blocks() > MAX_EMPTY_REPLAY_COUNT
+    }
+
+    /// Whether `import` leaves the member's log to the background.
+    fn may_skip_log(&self, import: &Import) -> bool {
+        // The other replicas serve the member meanwhile.
+        !self.is_replicated()
+            && import.count_missing_positions() > self.catch_up.max_imported_position_count
+            // After a rollback, release 0.4.0 would prefer the index's earlier attempts to the skipped ones.
+            && (import.is_index_empty()
+                || self.follower.network().member_version() >= ProtocolVersion::V5)
     }
 
     /// Ends the wait for a skipped log once it is imported, or if lookups of subjects can replace it.
@@ -180,7 +208,7 @@ impl LedgerView {
                 Some(log) => {
                     self.is_replicated()
                         || self.network.member_version() < ProtocolVersion::V4
-                        || self.needs_whole_log(&log, keys)?
+                        || self.may_lack_group_key(&log, keys)?
                 }
                 None => false,
             };
@@ -188,14 +216,15 @@ impl LedgerView {
         Ok(())
     }
 
-    /// Whether `log` can have what no lookup of a subject returns: an orphaned batch, a group that keeps a former
+    /// Whether the unimported part of `log` can have what no lookup of a subject returns: a group that keeps a former
     /// key and takes further transactions, or a group whose key is missing.
-    fn needs_whole_log(&self, log: &SkippedLog, keys: &MemberKeys) -> Result<bool, GatewayError> {
+    fn may_lack_group_key(
+        &self,
+        log: &SkippedLog,
+        keys: &MemberKeys,
+    ) -> Result<bool, GatewayError> {
         let index = self.index_writer.index();
         let sessions = index.scan_sessions(self.member, 0).collect::<Result<Vec<_>, _>>()?;
-        if sessions.iter().any(|it| parse_session_nonce(it.id.nonce).1 > 1) {
-            return Ok(true);
-        }
         let (current, former): (Vec<SessionRow>, Vec<_>) = (sessions.into_iter()).partition(|it| {
             parse_session_nonce(it.id.nonce).0 == parse_session_nonce(self.nonce).0
         });
@@ -215,6 +244,7 @@ impl LedgerView {
             return Ok(None);
         };
         let height = self.index_writer.cursor.get_indexed_height();
+        let position = self.index_writer.cursor.next_position;
         // The rows of an interrupted import are consistent only with that segment or a later one.
         let interrupted =
             self.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
@@ -222,7 +252,8 @@ impl LedgerView {
             Some(header) => it.header.index >= header.index,
             None => {
                 self.session == Session::Opening
-                    && it.header.last_height > height + *max_replay_count
+                    && (it.header.last_height > height + *max_replay_count
+                        || it.header.next_position > position + MAX_REPLAY_POSITION_COUNT)
                     || it.floor.height > height.max(FIRST_HEIGHT)
             }
         };
@@ -250,7 +281,8 @@ impl LedgerView {
         );
     }
 
-    fn add_blobs(&mut self, blobs: &[Bytes], outbox: &mut Outbox) -> Result<(), GatewayError> {
+    fn add_blobs(&mut self, blobs: &[Bytes]) -> Result<(), GatewayError> {
+        let skips_log = self.catch_up.import.as_ref().is_some_and(|it| self.may_skip_log(it));
         let CatchUp {
             import: Some(import), request, request_id, asked_firms, source_index, ..
         } = &mut self.catch_up
@@ -265,6 +297,7 @@ impl LedgerView {
         *source_index += usize::from(is_partial);
         *request_id += 1;
         asked_firms.clear();
+        import.skips_log = skips_log;
         import.add_blobs(contents)?;
         if import.is_foreign() {
             return Err(GatewayError::ForeignIndex { height: self.height() });
@@ -276,7 +309,6 @@ impl LedgerView {
             self.catch_up.awaits_skipped_log = index.get_unimported_log()?.is_some();
             self.calendar = index.get_calendar()?;
             self.index_writer = IndexWriter::open(index)?;
-            self.follower.restart_at(self.height(), outbox);
             info!(height = self.height(), "the index has reached the end of the segment");
         }
         Ok(())

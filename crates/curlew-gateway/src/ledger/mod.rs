@@ -131,6 +131,7 @@ impl LedgerView {
         while !self.index_writer.index().is_buffer_full()
             && !self.is_awaiting_records()
             && !self.catch_up.is_importing()
+            && !self.is_awaiting_offers()
             && let Some(followed) = self.follower.poll_block()
         {
             if followed.block.result.header.height != self.height() {

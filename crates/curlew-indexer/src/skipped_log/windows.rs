@@ -6,11 +6,12 @@
 use std::io;
 
 use curlew_messages::codec::Stored;
+use curlew_messages::segment::SegmentHeader;
 use curlew_rules::MemberId;
 use curlew_segments::{History, Key, MemberBatch, MemberLog, parse_value};
 use serde::{Deserialize, Serialize};
 
-use super::{SkippedLog, build_orphan_row};
+use super::{KEY, SkippedLog, build_orphan_row};
 use crate::backfill::complete_range;
 use crate::index::{Index, PaymentRow, Row, Table};
 use crate::log_rows::{LogProgress, SessionNonces, build_batch_row};
@@ -24,8 +25,14 @@ const MIN_WINDOW_BLOCK_COUNT: u64 = 64;
 struct Window {
     /// The height of [`SkippedLog::progress`]. If release 0.4.0 advances that after a rollback, it overwrites later rows.
     base_height: u64,
+    /// The last block of the skipped log, which a further skip replaces.
+    last_height: u64,
     start_height: u64,
     end_height: u64,
+    /// The later chunks have every skipped transaction from this position on.
+    end_position: u64,
+    /// The same once this window is imported, by the chunks so far.
+    start_position: u64,
     progress: LogProgress,
 }
 
@@ -34,24 +41,39 @@ impl Stored<'_> for Window {
 }
 
 impl SkippedLog {
-    fn create_window(&self, end_height: u64) -> Window {
-        let block_count = (self.header.last_height - end_height).max(MIN_WINDOW_BLOCK_COUNT);
-        let base_height = self.progress.height;
+    fn create_window(&self, end_height: u64, end_position: u64) -> Window {
+        let (base_height, last_height) = (self.progress.height, self.header.last_height);
+        let block_count = (last_height - end_height).max(MIN_WINDOW_BLOCK_COUNT);
         let start_height = end_height.saturating_sub(block_count).max(base_height);
-        let mut progress = LogProgress::default();
-        progress.height = start_height;
-        Window { base_height, start_height, end_height, progress }
+        let (progress, start_position) = (LogProgress::from_height(start_height), end_position);
+        Window {
+            base_height,
+            last_height,
+            start_height,
+            end_height,
+            end_position,
+            start_position,
+            progress,
+        }
     }
 
     fn read_window(&self, index: &Index) -> io::Result<Window> {
+        let SegmentHeader { last_height, next_position, .. } = self.header;
         let window = index.get_row::<Window>(Table::Progress, WINDOW_KEY)?;
-        let window = window.filter(|it| it.base_height == self.progress.height);
-        Ok(window.unwrap_or_else(|| self.create_window(self.header.last_height)))
+        let window = window
+            .filter(|it| (it.base_height, it.last_height) == (self.progress.height, last_height));
+        Ok(window.unwrap_or_else(|| self.create_window(last_height, next_position)))
+    }
+
+    /// Returns the position from which `index` has every transaction of the member.
+    pub(super) fn get_unimported_end(&self, index: &Index) -> io::Result<u64> {
+        Ok(self.read_window(index)?.end_position)
     }
 
     /// Returns the number of blocks that the import into `index` has yet to cover.
     pub fn count_unimported_blocks(&self, index: &Index) -> io::Result<u64> {
-        let Window { base_height, start_height, end_height, progress } = self.read_window(index)?;
+        let Window { base_height, start_height, end_height, progress, .. } =
+            self.read_window(index)?;
         Ok((start_height - base_height) + (end_height - progress.height))
     }
 
@@ -85,6 +107,9 @@ impl SkippedLog {
                     Some(_) => complete_range(index, history, positions)?,
                     None => {}
                 }
+                if !batch.transactions.is_empty() {
+                    window.start_position = window.start_position.min(batch.first_position);
+                }
                 rows.extend(batch.is_orphaned.then(|| build_orphan_row(batch.first_position)));
                 let is_accepted = is_fully_accepted(&batch);
                 for row in window.progress.add_batch(member, &nonces, batch)? {
@@ -93,7 +118,7 @@ impl SkippedLog {
             }
             if window.progress.height == window.end_height {
                 rows.extend(build_unsettled_rows(&mut window.progress, index, member)?);
-                window = self.create_window(window.start_height);
+                window = self.create_window(window.start_height, window.start_position);
                 chunks = scan_window(&window);
             }
             if window.end_height == window.base_height {
@@ -102,12 +127,24 @@ impl SkippedLog {
                 rows.push(self.to_row());
             }
             rows.push((Table::Progress, WINDOW_KEY.to_vec(), window.to_stored()));
-            index.write(rows)?;
-            if self.is_imported() || index.is_buffer_full() {
+            if !self.write_unless_replaced(index, rows)?
+                || self.is_imported()
+                || index.is_buffer_full()
+            {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Writes `rows` and returns `true`, unless the gateway has meanwhile skipped to a later segment.
+    fn write_unless_replaced(&self, index: &Index, rows: Vec<Row>) -> io::Result<bool> {
+        let _guard = index.2.lock.lock();
+        let stored = index.get_row::<Self>(Table::Progress, KEY)?;
+        if stored.is_none_or(|it| it.header != self.header) {
+            return Ok(false);
+        }
+        index.write(rows).map(|()| true)
     }
 }
 

@@ -30,6 +30,7 @@ mod sealed_transactions;
 mod skipped_log;
 mod staleness;
 mod storage;
+mod subject_queries;
 mod totals;
 mod viewer_keys;
 mod waiters;
@@ -164,7 +165,7 @@ async fn serve_gateway(
     let http_metrics = HttpMetrics::register(&mut registry);
     let holder_metrics = holder_metrics::HolderMetrics::register(&mut registry);
     let staleness = staleness::Staleness::register(&mut registry);
-    let lookups = skipped_log::Lookups::register(&mut registry);
+    let unimported_block_count = skipped_log::register_gauge(&mut registry);
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
@@ -196,7 +197,7 @@ async fn serve_gateway(
         policies: Arc::new(PolicyArchive::new(policies)),
         commitments: Arc::default(),
         backfill: Arc::default(),
-        lookups,
+        lookups: skipped_log::Lookups::new(driver.ledger.clone(), unimported_block_count),
         staleness,
         started_at: tokio::time::Instant::now(),
         identity,

@@ -10,43 +10,61 @@ use curlew_http::BackendError;
 use curlew_indexer::index::Index;
 use curlew_indexer::skipped_log::{SkippedLog, Unresolved};
 use curlew_indexer::subjects::Subject;
+use curlew_ledger_client::LedgerClient;
 use curlew_messages::ProtocolVersion;
-use curlew_messages::segment_requests::MAX_SUBJECT_COUNT;
+use curlew_messages::segment_requests::{MAX_SUBJECT_COUNT, SubjectQuery};
 use curlew_segments::{History, create_data_error};
-use parking_lot::Mutex;
+use futures::FutureExt;
+use futures::future::try_join_all;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::backend::{Backend, create_unavailable_error};
+use super::subject_queries::SubjectQueries;
 
 /// The chunks of one step, which are downloaded in a few round trips.
 const STEP_CHUNK_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The most lookups that download chunks. The background import needs a thread too.
+const MAX_DOWNLOAD_COUNT: usize = 2;
 
-/// Joins the lookups of concurrent requests into one query at a time.
-#[derive(Default)]
 pub(super) struct Lookups {
     /// Set once the index has the member's whole log for good.
     is_finished: AtomicBool,
-    waiting_subjects: Mutex<BTreeSet<Subject>>,
-    query_lock: tokio::sync::Mutex<()>,
+    queries: Arc<SubjectQueries>,
+    download_permits: Semaphore,
     /// Ends the pause before the next step, for which a request waits.
     step_request: Notify,
     unimported_block_count: Gauge,
 }
 
+/// Returns the gauge for [`Lookups::new`].
+pub(super) fn register_gauge(registry: &mut Registry) -> Gauge {
+    let gauge = Gauge::default();
+    registry.register(
+        "curlew_unimported_blocks",
+        "Blocks whose payments of the member the gateway has yet to import",
+        gauge.clone(),
+    );
+    gauge
+}
+
 impl Lookups {
-    pub(super) fn register(registry: &mut Registry) -> Arc<Self> {
-        let lookups = Self::default();
-        registry.register(
-            "curlew_unimported_blocks",
-            "Blocks whose payments of the member the gateway has yet to import",
-            lookups.unimported_block_count.clone(),
-        );
-        Arc::new(lookups)
+    pub(super) fn new(ledger: Arc<LedgerClient>, unimported_block_count: Gauge) -> Arc<Self> {
+        let fetch_heights = move |query| {
+            let ledger = ledger.clone();
+            async move { ledger.fetch_chunk_heights(query).await }.boxed()
+        };
+        Arc::new(Self {
+            is_finished: AtomicBool::new(false),
+            queries: SubjectQueries::new(fetch_heights),
+            download_permits: Semaphore::new(MAX_DOWNLOAD_COUNT),
+            step_request: Notify::new(),
+            unimported_block_count,
+        })
     }
 }
 
@@ -60,38 +78,33 @@ impl Backend {
         &self,
         subjects: impl IntoIterator<Item = Subject>,
     ) -> Result<(), BackendError> {
-        let Lookups { is_finished, waiting_subjects, query_lock, .. } = &*self.lookups;
-        if is_finished.load(Ordering::Relaxed) {
+        if self.lookups.is_finished.load(Ordering::Relaxed) {
             return Ok(());
         }
-        let Some((_, mut subjects)) = self.list_unresolved(subjects.into_iter().collect()).await?
+        let Some((log, subjects)) = self.list_unresolved(subjects.into_iter().collect()).await?
         else {
             return Ok(());
         };
         if self.driver.get_network().member_version() < ProtocolVersion::V4 {
             return Err(create_unavailable_error(Unresolved::REASON));
         }
-        waiting_subjects.lock().extend(&subjects);
-        let _guard = query_lock.lock().await;
-        subjects.append(&mut waiting_subjects.lock());
-        let Some((log, subjects)) = self.list_unresolved(subjects).await? else { return Ok(()) };
-        for subjects in Vec::from_iter(subjects).chunks(MAX_SUBJECT_COUNT) {
-            let subjects = BTreeSet::from_iter(subjects.iter().copied());
-            let heights = self.ledger.fetch_chunk_heights(log.create_query(&subjects)).await;
-            let heights = heights.ok_or_else(|| create_unavailable_error(Unresolved::REASON))?;
-            let (local, member) = (self.index.clone(), self.member);
-            self.read_history(move |_, history| {
-                SkippedLog::store_lookups(
-                    &local,
-                    member,
-                    require_history(history)?,
-                    &subjects,
-                    &heights,
-                )
-            })
-            .await?;
-        }
-        Ok(())
+        let subjects = Vec::from_iter(subjects);
+        let queries = subjects.chunks(MAX_SUBJECT_COUNT).map(|it| log.create_query(it));
+        try_join_all(queries.map(|query| self.store_lookups(query))).await.map(drop)
+    }
+
+    async fn store_lookups(&self, query: SubjectQuery) -> Result<(), BackendError> {
+        let heights = self.lookups.queries.find_chunks(query.clone()).await;
+        let heights = heights.ok_or_else(|| create_unavailable_error(Unresolved::REASON))?;
+        let _permit = match heights.is_empty() {
+            true => None,
+            false => Some(self.lookups.download_permits.acquire().await),
+        };
+        let (local, member) = (self.index.clone(), self.member);
+        self.read_history(move |_, history| {
+            SkippedLog::store_lookups(&local, member, require_history(history)?, &query, &heights)
+        })
+        .await
     }
 
     /// Like [`Self::resolve_subjects`], but it only waits for the import, so no ledger node learns `subjects`. Some may
@@ -140,7 +153,7 @@ impl Backend {
     ) -> Result<Option<(SkippedLog, BTreeSet<Subject>)>, BackendError> {
         self.read_index(move |index| {
             let Some(log) = index.get_unimported_log()? else { return Ok(None) };
-            SkippedLog::retain_unresolved(index, &mut subjects)?;
+            log.retain_unresolved(index, &mut subjects)?;
             Ok((!subjects.is_empty()).then_some((log, subjects)))
         })
         .await

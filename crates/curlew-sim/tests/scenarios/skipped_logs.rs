@@ -1,4 +1,4 @@
-//! An empty gateway admits payments before it has imported its log, and takes no earlier id for a new one.
+//! A gateway with an empty or old disk admits payments before it has imported its log, and takes no earlier id for a new one.
 
 use curlew_api::{Finality, PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Rejection, Response};
@@ -237,19 +237,94 @@ fn import_starts_with_the_newest_payments_and_keeps_the_latest_attempt_of_each()
     assert_known(&mut simulation, &payments);
 }
 
-#[test]
-#[should_panic(expected = "the gateway has imported its whole log before it admits payments")]
-fn known_issue_gateway_with_an_old_disk_admits_payments_before_its_import() {
-    let mut simulation = start_simulation(create_config());
-    complete_records(&mut simulation);
-    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Old));
-    prune_blocks(&mut simulation);
+/// Restarts the gateway with the index that it had after `write_count` writes, once the later blocks are pruned.
+fn restore_backup(simulation: &mut Simulation, write_count: usize) {
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    simulation.restore_index(GATEWAY, write_count);
+    prune_blocks(simulation);
     simulation.delay_log_import(MEMBER, IMPORT_DELAY_MS);
     simulation.end_fault(crash);
-    wait_until_ready(&mut simulation);
-    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
-    assert!(
-        simulation.has_unimported_log(MEMBER),
-        "the gateway has imported its whole log before it admits payments"
-    );
+    wait_until_ready(simulation);
+}
+
+fn count_unimported_blocks(simulation: &Simulation) -> u64 {
+    let index = simulation.get_index(MEMBER);
+    index.get_unimported_log().unwrap().map_or(0, |it| it.count_unimported_blocks(&index).unwrap())
+}
+
+#[test]
+fn gateway_with_an_old_disk_admits_payments_before_it_imports_only_the_later_blocks() {
+    for genesis_version in [4, 5] {
+        let mut simulation = start_simulation(Config { genesis_version, ..create_config() });
+        let mut payments = complete_records(&mut simulation);
+        let height = simulation.get_gateway(MEMBER).unwrap().height();
+        let backup = simulation.count_index_writes(GATEWAY);
+        let record = create_record(&simulation, "later");
+        let payment = simulation.submit_record(record.clone());
+        payments.push((record, wait_for_state(&mut simulation, payment, Wait::Verdict)));
+        restore_backup(&mut simulation, backup);
+        let imported = simulation.get_index(MEMBER).get_coverage().unwrap().imported.unwrap();
+        // Release 0.4.0 must still be able to read the index before version 5.
+        let expected = if genesis_version == 5 { imported.last_height - height } else { 0 };
+        assert_eq!(count_unimported_blocks(&simulation), expected);
+        assert!(complete_payment(&mut simulation, MEMBER).get_outcome().is_some());
+        assert_known(&mut simulation, &payments);
+        finish_import(&mut simulation);
+        assert_known(&mut simulation, &payments);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn second_skip_trusts_no_lookup_of_the_first_and_keeps_its_unimported_part() {
+    for is_first_log_imported in [false, true] {
+        let mut simulation = start_simulation(create_config());
+        let records = ["first", "second"].map(|it| create_record(&simulation, it));
+        submit_once(&mut simulation, GATEWAY, &[&records[0]]).unwrap();
+        simulation.run_for(2000);
+        let first_state = admit_record(&mut simulation, &records[0]).unwrap();
+        skip_log(&mut simulation);
+        wait_until_ready(&mut simulation);
+        let response = look_up_record(&mut simulation, GATEWAY, &records[1]);
+        assert!(matches!(response, Ok(Response::Found(None))));
+        if is_first_log_imported {
+            finish_import(&mut simulation);
+        }
+        let backup = simulation.count_index_writes(GATEWAY);
+        submit_once(&mut simulation, GATEWAY, &[&records[1]]).unwrap();
+        simulation.run_for(2000);
+        let states = [first_state, admit_record(&mut simulation, &records[1]).unwrap()];
+        assert!(states.iter().all(|state| state.get_outcome().is_some()));
+        restore_backup(&mut simulation, backup);
+        assert!(simulation.has_unimported_log(MEMBER));
+        let payments = Vec::from_iter(records.into_iter().zip(states));
+        assert_known(&mut simulation, &payments[1..]);
+        finish_import(&mut simulation);
+        assert_known(&mut simulation, &payments);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn empty_gateway_skips_its_log_on_a_ledger_that_has_pruned_nothing() {
+    for genesis_version in [4, 5] {
+        let config =
+            Config { genesis_version, block_retention_ms: Some(3_600_000), ..create_config() };
+        let mut simulation = start_simulation(config);
+        let payments = complete_records(&mut simulation);
+        while simulation.blocks().len() < 300 {
+            submit_payment(&mut simulation, OTHER_MEMBER);
+            simulation.run_for(100);
+        }
+        // It ends a segment.
+        simulation.change_policy();
+        simulation.run_for(10_000);
+        simulation.delay_log_import(MEMBER, IMPORT_DELAY_MS);
+        erase_gateway(&mut simulation);
+        wait_until_ready(&mut simulation);
+        assert!(simulation.has_unimported_log(MEMBER));
+        assert_known(&mut simulation, &payments);
+        finish_import(&mut simulation);
+        assert_known(&mut simulation, &payments);
+    }
 }

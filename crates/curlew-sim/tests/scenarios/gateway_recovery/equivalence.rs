@@ -6,6 +6,7 @@ use curlew_gateway::{Rejection, Request, Response};
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::VoidWindow;
 use curlew_messages::message::Message;
+use curlew_messages::shards::ReplicaId;
 use curlew_messages::void::VoidTerms;
 use curlew_rules::{MemberId, PaymentRecord};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
@@ -29,6 +30,15 @@ enum Recovery {
     /// With the batches above the floor, which the backfill copies before any lookup.
     SkipAboveFloor,
     SkipBelowFloor,
+    /// From each backup that [`complete_history`] has made.
+    SkipOnOldDisk,
+    SkipAfterReplicas,
+}
+
+impl Recovery {
+    fn skips_log(self) -> bool {
+        !matches!(self, Self::Restart | Self::Replay | Self::ImportOnOldDisk | Self::Import)
+    }
 }
 
 fn start_history(recovery: Recovery) -> Simulation {
@@ -36,13 +46,18 @@ fn start_history(recovery: Recovery) -> Simulation {
         Recovery::Restart | Recovery::Replay => None,
         _ => Some(2000),
     };
-    start_simulation(Config {
+    let mut simulation = start_simulation(Config {
         block_retention_ms,
-        skips_logs: matches!(recovery, Recovery::SkipAboveFloor | Recovery::SkipBelowFloor),
+        skips_logs: recovery.skips_log(),
+        replica_count: if recovery == Recovery::SkipAfterReplicas { 2 } else { 1 },
         void_terms: [(MEMBER, VoidTerms { void_if_failed: true, voidable: true })].into(),
         void_window: VoidWindow(3000),
         ..Config::new(0, 7)
-    })
+    });
+    if recovery == Recovery::SkipAfterReplicas {
+        simulation.run_for(5000);
+    }
+    simulation
 }
 
 fn restart_gateway(simulation: &mut Simulation, disk_state: DiskState, downtime_ms: u64) {
@@ -99,24 +114,43 @@ fn assert_equal_index(simulation: &mut Simulation, context: &str) {
     assert_eq!(describe(MEMBER), describe(OBSERVER), "{context}");
 }
 
-/// Returns payments that are final, voided, voided before their submission, refused, and interrupted by a kill.
-fn complete_history(simulation: &mut Simulation) -> Vec<PaymentRecord> {
+/// Returns payments that are final, voided, voided before their submission, refused, interrupted by a kill, and
+/// accepted after a refusal. It also returns backups of the index from between their steps.
+fn complete_history(
+    simulation: &mut Simulation,
+    recovery: Recovery,
+) -> (Vec<PaymentRecord>, Vec<usize>) {
     let mut records = ["final", "voided"].map(|it| order_payment(simulation, it)).to_vec();
+    let mut backups = vec![simulation.count_index_writes(GATEWAY)];
+    simulation.run_for(700);
+    backups.push(simulation.count_index_writes(GATEWAY));
     records.push(create_record(simulation, "ended"));
     records[1..].iter().for_each(|record| void_record(simulation, record));
     drop_deals(simulation);
-    let refused = create_record(simulation, "refused");
-    let payment = simulation.submit_record(refused.clone());
-    assert_eq!(wait_for_state(simulation, payment, Wait::Verdict), REFUSAL);
+    let [refused, retried] = ["refused", "retried"].map(|it| create_record(simulation, it));
+    let payments = [&refused, &retried].map(|record| simulation.submit_record(record.clone()));
+    for payment in payments {
+        assert_eq!(wait_for_state(simulation, payment, Wait::Verdict), REFUSAL);
+    }
     records.push(refused);
     // The claim that orphans a batch can be in a later segment than its ordering.
     for downtime_ms in [0, 500, 1000] {
         records.push(order_payment(simulation, &format!("interrupted-{downtime_ms}")));
+        backups.push(simulation.count_index_writes(GATEWAY));
+        if recovery == Recovery::SkipAfterReplicas && downtime_ms == 0 {
+            let replica = NodeId::Replica(MEMBER, ReplicaId(1));
+            simulation.begin_fault(Fault::Crash(vec![replica], DiskState::Current));
+            simulation.reduce_replica_count(1);
+        }
         restart_gateway(simulation, DiskState::Current, downtime_ms);
     }
     deliver_all_frames(simulation);
     simulation.run_for(10_000);
-    records
+    backups.push(simulation.count_index_writes(GATEWAY));
+    simulation.resubmit_payment(payments[1]);
+    records.push(retried);
+    simulation.run_for(10_000);
+    (records, backups)
 }
 
 fn check_recovery(recovery: Recovery) {
@@ -135,37 +169,45 @@ fn check_recovery(recovery: Recovery) {
         deliver_all_frames(&mut simulation);
         simulation.run_for(10_000);
     }
-    let records = complete_history(&mut simulation);
+    let (records, backups) = complete_history(&mut simulation, recovery);
     let expected = list_answers(&mut simulation, &records);
     let states = Vec::from_iter(expected.iter().map(|it| *it.as_ref().unwrap()));
     let finalities = states[..3].iter().map(|it| it.unwrap().get_finality().unwrap());
     assert!(finalities.eq([Finality::Final, Finality::Voided, Finality::Voided]), "{states:?}");
-    assert_eq!(states[3..], [Some(REFUSAL), None, None, None]);
+    assert_eq!(states[3..7], [Some(REFUSAL), None, None, None]);
+    assert!(states[7].unwrap().get_outcome().is_some());
 
     let disk_state = match recovery {
-        Recovery::Restart => DiskState::Current,
+        Recovery::Restart | Recovery::SkipOnOldDisk => DiskState::Current,
         Recovery::ImportOnOldDisk => DiskState::Old,
         _ => DiskState::Empty,
     };
-    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
-    if !matches!(recovery, Recovery::Restart | Recovery::Replay | Recovery::SkipAboveFloor) {
-        prune_blocks(&mut simulation);
-    }
-    simulation.delay_log_import(MEMBER, 10 * TIMEOUT_MS);
-    simulation.end_fault(crash);
-    assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
-    let skips_log = matches!(recovery, Recovery::SkipAboveFloor | Recovery::SkipBelowFloor);
-    assert_eq!(simulation.has_unimported_log(MEMBER), skips_log);
-    for phase in ["after the start", "after the import"] {
-        simulation.backfill_batches(MEMBER);
-        assert_eq!(list_answers(&mut simulation, &records), expected, "{phase}");
-        for (record, state) in records.iter().zip(&states).take(4) {
-            let payment = tag_payment(&simulation, record);
-            assert_eq!(admit_payment(&mut simulation, payment).ok(), *state, "{phase}");
+    let backups = match recovery {
+        Recovery::SkipOnOldDisk => backups.into_iter().rev().map(Some).collect(),
+        _ => vec![None],
+    };
+    for backup in backups {
+        let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
+        backup.inspect(|&write_count| simulation.restore_index(GATEWAY, write_count));
+        if !matches!(recovery, Recovery::Restart | Recovery::Replay | Recovery::SkipAboveFloor) {
+            prune_blocks(&mut simulation);
         }
-        assert_equal_index(&mut simulation, phase);
-        simulation.delay_log_import(MEMBER, 0);
-        assert!(simulation.run_until(10 * TIMEOUT_MS, |it| !it.has_unimported_log(MEMBER)));
+        simulation.delay_log_import(MEMBER, 10 * TIMEOUT_MS);
+        simulation.end_fault(crash);
+        assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
+        assert_eq!(simulation.has_unimported_log(MEMBER), recovery.skips_log());
+        for phase in ["after the start", "after the import"] {
+            let context = format!("{phase}, from backup {backup:?}");
+            simulation.backfill_batches(MEMBER);
+            assert_eq!(list_answers(&mut simulation, &records), expected, "{context}");
+            for (record, state) in records.iter().zip(&states).filter(|it| it.1.is_some()) {
+                let payment = tag_payment(&simulation, record);
+                assert_eq!(admit_payment(&mut simulation, payment).ok(), *state, "{context}");
+            }
+            assert_equal_index(&mut simulation, &context);
+            simulation.delay_log_import(MEMBER, 0);
+            assert!(simulation.run_until(10 * TIMEOUT_MS, |it| !it.has_unimported_log(MEMBER)));
+        }
     }
 }
 
@@ -193,6 +235,16 @@ fn gateway_that_skips_its_log_gives_the_same_answers_below_the_floor() {
 #[test]
 fn gateway_that_skips_its_log_gives_the_same_answers_above_the_floor() {
     check_recovery(Recovery::SkipAboveFloor);
+}
+
+#[test]
+fn gateway_that_skips_its_log_gives_the_same_answers_with_an_old_disk() {
+    check_recovery(Recovery::SkipOnOldDisk);
+}
+
+#[test]
+fn gateway_that_skips_its_log_gives_the_same_answers_after_its_member_had_replicas() {
+    check_recovery(Recovery::SkipAfterReplicas);
 }
 
 #[test]
