@@ -4,6 +4,7 @@ mod codec;
 mod difference;
 mod eligibility;
 mod exemptions;
+mod key_filter;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +14,7 @@ pub use difference::{PartDifference, PolicyDifference, PolicyPart};
 pub use eligibility::Eligibility;
 pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
+use self::key_filter::KeyFilter;
 use crate::parties::KeyArray;
 use crate::{
     BUCKET_COUNT, Currency, KeyBasis, ListedKey, MAX_AMOUNT, MAX_MEMBER_COUNT, MemberId, Outcome,
@@ -112,6 +114,7 @@ pub struct Policy {
     key_bases: Vec<KeyBasis>,
     /// The index of each bucket's first key, and then the number of keys.
     bucket_starts: Vec<u32>,
+    key_filter: KeyFilter,
     largest_bucket_size: usize,
     exemptions: Vec<Exemption>,
     /// By member.
@@ -176,6 +179,7 @@ impl Policy {
         let find_start = |bucket| sanctions_keys.partition_point(|key| key.bucket < bucket) as u32;
         Ok(Self {
             bucket_starts: (0..=BUCKET_COUNT as u16).map(find_start).collect(),
+            key_filter: KeyFilter::new(&sanctions_keys),
             member_count,
             minimum_size_class,
             limit_rows,
@@ -233,12 +237,18 @@ impl Policy {
     }
 
     /// Whether `key` is on the sanctions list.
+    #[inline]
     pub fn is_listed(&self, key: ScreeningKey) -> bool {
         self.get_basis(key).is_some()
     }
 
     /// Returns the basis of `key` if it is on the sanctions list.
+    #[inline]
     pub fn get_basis(&self, key: ScreeningKey) -> Option<KeyBasis> {
+        self.key_filter.may_contain(key).then(|| self.search_bucket(key)).flatten()
+    }
+
+    fn search_bucket(&self, key: ScreeningKey) -> Option<KeyBasis> {
         let &[start, end] = self.bucket_starts.get(key.bucket.into()..)?.first_chunk()?;
         let offset = self.sanctions_keys[start as usize..end as usize].binary_search(&key).ok()?;
         Some(self.key_bases[start as usize + offset])
