@@ -94,8 +94,12 @@ impl Element {
 
     /// Returns the first element at `path`, whose names are separated by `/`.
     pub(crate) fn find(&self, path: &str) -> Option<&Self> {
-        path.split('/')
-            .try_fold(self, |parent, name| parent.children.iter().find(|child| child.name == name))
+        // Most searches end at an element without children, so the path is not split in advance.
+        let starts_path = |name: &str| {
+            matches!(path.as_bytes().get(name.len()), None | Some(b'/')) && path.starts_with(name)
+        };
+        let child = self.children.iter().find(|child| starts_path(&child.name))?;
+        path.get(child.name.len() + 1..).map_or(Some(child), |rest| child.find(rest))
     }
 
     /// Returns the text of the first element at `path`, or an empty string.

@@ -10,6 +10,9 @@ use unicode_normalization::char::canonical_combining_class;
 /// The length of a BIC without its branch code (ISO 9362).
 const BIC_INSTITUTION_LENGTH: usize = 8;
 
+/// A shorter normalized text needs no allocation.
+const INLINE_LENGTH: usize = 64;
+
 /// The offsets at which the country, location and branch codes of a BIC start.
 const BIC_FIELD_OFFSETS: [usize; 3] = [4, 6, BIC_INSTITUTION_LENGTH];
 
@@ -77,6 +80,31 @@ pub(crate) fn has_byte(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
     is_found
 }
 
+/// Whether `text` has an ASCII digit.
+#[inline]
+pub(crate) fn has_ascii_digit(text: &str) -> bool {
+    has_byte(text.as_bytes(), |byte| byte.is_ascii_digit())
+}
+
+/// Returns the `bytes` that satisfy `is_kept`, in upper case. For values as short as a party's, one pass into the
+/// inline buffer is faster than a copy.
+#[inline(always)]
+fn filter_to_uppercase(
+    bytes: &[u8],
+    is_kept: impl Fn(u8) -> bool,
+) -> SmallVec<[u8; INLINE_LENGTH]> {
+    if bytes.len() >= INLINE_LENGTH {
+        return bytes.iter().filter(|&&byte| is_kept(byte)).map(u8::to_ascii_uppercase).collect();
+    }
+    let (mut buffer, mut length) = ([0; INLINE_LENGTH], 0);
+    for &byte in bytes {
+        buffer[length % INLINE_LENGTH] = byte;
+        length += usize::from(is_kept(byte));
+    }
+    buffer.make_ascii_uppercase();
+    SmallVec::from_buf_and_len(buffer, length)
+}
+
 /// Whether `text` has only capitalized words, and a space inside one of the fields of a BIC.
 pub(crate) fn is_written_as_name(text: &str) -> bool {
     let is_capitalized = |word: &str| {
@@ -100,18 +128,18 @@ pub(crate) fn splits_bic_field(text: &str) -> bool {
 
 /// UTF-8 text in upper case, without spaces, control characters or diacritics.
 pub(crate) struct NormalizedText {
-    bytes: SmallVec<[u8; 64]>,
+    bytes: SmallVec<[u8; INLINE_LENGTH]>,
     has_inner_space: bool,
 }
 
 impl NormalizedText {
     pub(crate) fn new(text: &str) -> Self {
         let text = text.trim();
-        let mut normalized = Self { bytes: SmallVec::new(), has_inner_space: false };
         if text.is_ascii() {
-            normalized.push_ascii(text);
-            return normalized;
+            let bytes = filter_to_uppercase(text.as_bytes(), |byte| byte.is_ascii_graphic());
+            return Self { has_inner_space: bytes.len() < text.len() && text.contains(' '), bytes };
         }
+        let mut normalized = Self { bytes: SmallVec::new(), has_inner_space: false };
         // Lower case first, so that letters with two lower-case or upper-case forms agree.
         let characters = text.nfkd().filter(|&character| canonical_combining_class(character) == 0);
         for character in characters.flat_map(char::to_lowercase).flat_map(char::to_uppercase) {
@@ -138,32 +166,16 @@ impl NormalizedText {
     }
 
     fn push_ascii(&mut self, text: &str) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(text.as_bytes());
-        self.bytes[start..].make_ascii_uppercase();
-        if has_byte(text.as_bytes(), |byte| !byte.is_ascii_graphic()) {
-            self.has_inner_space |= text.contains(' ');
-            self.retain_bytes(start, |byte| byte.is_ascii_graphic());
-        }
+        self.has_inner_space |= text.contains(' ');
+        self.bytes
+            .extend(text.bytes().filter(u8::is_ascii_graphic).map(|it| it.to_ascii_uppercase()));
     }
 
     pub(crate) fn remove_punctuation(&self) -> Self {
-        let mut text =
-            Self { has_inner_space: self.has_inner_space, ..Self::from_bytes(&self.bytes) };
-        if has_byte(&self.bytes, |byte| !byte.is_ascii_alphanumeric()) {
-            text.retain_bytes(0, |byte| !byte.is_ascii_punctuation());
+        Self {
+            bytes: filter_to_uppercase(&self.bytes, |byte| !byte.is_ascii_punctuation()),
+            ..*self
         }
-        text
-    }
-
-    /// Removes the bytes from `start` on that fail `is_kept`.
-    fn retain_bytes(&mut self, start: usize, is_kept: impl Fn(u8) -> bool) {
-        let (bytes, mut length) = (&mut self.bytes[..], start);
-        for index in start..bytes.len() {
-            bytes[length] = bytes[index];
-            length += usize::from(is_kept(bytes[index]));
-        }
-        self.bytes.truncate(length);
     }
 
     pub(crate) fn is_bic(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayString;
 
-use crate::normalization::has_byte;
+use crate::normalization::has_ascii_digit;
 use crate::{PaymentFault, is_rounded_number};
 
 /// What programs and messages write for an absent value, without spaces and punctuation.
@@ -25,7 +25,11 @@ const MISSING_VALUE_ERRORS: [&str; 7] = ["N/A", "NA", "NV", "N/D", "N/B", "Н/Д
 
 /// Whether `text` is empty or stands for an absent value, as `N/A` and `NOTPROVIDED` do.
 pub fn is_placeholder(text: &str) -> bool {
-    if has_byte(text.as_bytes(), |byte| byte.is_ascii_digit()) {
+    let has_other_initial = text.bytes().next().is_some_and(|initial| {
+        initial.is_ascii_alphanumeric()
+            && PLACEHOLDERS.iter().all(|it| it.as_bytes()[0] != initial.to_ascii_uppercase())
+    });
+    if has_other_initial || has_ascii_digit(text) {
         return false;
     }
     let letters = text.chars().filter(|character| character.is_alphanumeric());

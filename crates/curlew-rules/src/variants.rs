@@ -56,14 +56,11 @@ pub struct PartyKeys {
 impl PartyKeys {
     /// Derives the distinct keys of `text`, found in a field for `kind`.
     pub fn derive(text: &str, kind: PartyKind) -> Self {
-        if let Some((exact_key, bank_key)) = identifiers::derive_plain_code_keys(text) {
-            let mut keys = ArrayVec::new();
-            keys.push(exact_key);
-            keys.extend(bank_key);
-            return Self { keys, exact_count: 1, kind, reduced_key: None, is_plain_code: true };
+        let exact_keys = Self::derive_exact_as(text, kind);
+        if exact_keys.is_plain_code {
+            return exact_keys;
         }
-        let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));
-        let exact_count = keys.len();
+        let Self { mut keys, exact_count, .. } = exact_keys;
         let Identifiers { code, is_iban, bank_key, bic, other_words } = Identifiers::find(text);
         // Most identifiers are their own code, which then needs no second hash.
         let code_keys = [code.as_ref(), bic.as_ref()].map(|code| {
@@ -85,6 +82,23 @@ impl PartyKeys {
             }
         }
         Self { keys, exact_count, kind, reduced_key, is_plain_code: false }
+    }
+
+    /// Derives only what [`ValueKeys::derive`] reuses, for `text` that release 0.2.0 did not screen.
+    pub(crate) fn derive_exact(text: &str) -> Self {
+        Self::derive_exact_as(text, PartyKind::Name)
+    }
+
+    /// Derives the exact keys, and the bank of a plain IBAN.
+    fn derive_exact_as(text: &str, kind: PartyKind) -> Self {
+        let mut keys = ArrayVec::new();
+        if let Some((exact_key, bank_key)) = identifiers::derive_plain_code_keys(text) {
+            keys.push(exact_key);
+            keys.extend(bank_key);
+            return Self { keys, exact_count: 1, kind, reduced_key: None, is_plain_code: true };
+        }
+        keys.extend(ScreeningKey::derive_all(text, kind));
+        Self { exact_count: keys.len(), keys, kind, reduced_key: None, is_plain_code: false }
     }
 
     /// The keys, from the most literal to the most general.

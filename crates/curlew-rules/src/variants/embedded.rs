@@ -288,6 +288,18 @@ impl Scanner<'_> {
     fn remove_separators(text: &str) -> (SmallVec<[u8; 64]>, SmallVec<[bool; 64]>) {
         let (mut characters, mut is_boundary) = (SmallVec::new(), SmallVec::new());
         let mut follows_separator = true;
+        if text.is_ascii() && text.len() < 64 {
+            let (mut kept, mut starts, mut length) = ([0; 64], [false; 64], 0);
+            for byte in text.bytes() {
+                (kept[length % 64], starts[length % 64]) = (byte, follows_separator);
+                follows_separator = !byte.is_ascii_alphanumeric();
+                length += usize::from(!follows_separator);
+            }
+            return (
+                SmallVec::from_buf_and_len(kept, length),
+                SmallVec::from_buf_and_len(starts, length),
+            );
+        }
         for character in text.chars().filter(|&it| it.is_ascii() || !is_combining_mark(it)) {
             let byte = match character {
                 _ if !character.is_alphanumeric() => None,

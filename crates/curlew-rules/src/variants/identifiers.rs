@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 
 use crate::ScreeningKey;
-use crate::normalization::{NormalizedText, has_byte, is_bic, is_country_code};
+use crate::normalization::{NormalizedText, has_ascii_digit, has_byte, is_bic, is_country_code};
 
 /// The words of the labels that precede identifiers, as in `Tax ID No.`, in alphabetical order.
 const LABEL_WORDS: [&str; 27] = [
@@ -109,7 +109,16 @@ pub(super) fn extract_labeled_code(text: &str) -> Option<NormalizedText> {
         )?;
         Some(rest.trim_start_matches([' ', ':', '.', '#', '/', '-']))
     }
-    let text = text.trim().to_uppercase();
+    let text = text.trim();
+    let starts_with =
+        |label: &&str| text.get(..label.len()).is_some_and(|it| it.eq_ignore_ascii_case(label));
+    if !has_byte(text.as_bytes(), |byte| !byte.is_ascii() | (byte == b'-'))
+        && remove_label_word(text).is_none()
+        && !NUMBER_LABELS.iter().any(starts_with)
+    {
+        return None;
+    }
+    let text = text.to_uppercase();
     let value = std::iter::successors(remove_label(&text), |text| remove_label(text)).last()?;
     extract_code(value).or_else(|| {
         let is_grouped = matches!(value.find(' '), Some(4 | 6 | 8));
@@ -167,6 +176,9 @@ pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
         _ => value,
     };
     let code = NormalizedText::new(value);
+    if !code.has_digit() && !matches!(code.as_bytes().len(), 8 | 11 | TERMINAL_ADDRESS_LENGTH) {
+        return None;
+    }
     let unpunctuated = code.remove_punctuation();
     if has_iban_syntax(unpunctuated.as_bytes()) {
         return Some(unpunctuated);
@@ -196,7 +208,7 @@ fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
             if is_country_code([first, second].map(u8::to_ascii_uppercase)))
     };
     // A single word has no other words, and is the common case.
-    words().nth(1)?;
+    words().nth(1).filter(|_| has_ascii_digit(text))?;
     let start = words().position(starts_iban)?;
     let words = Vec::from_iter(words());
     (start + 1..=words.len().min(start + MAX_IBAN_WORD_COUNT)).find_map(|end| {
@@ -216,6 +228,9 @@ fn split_words(text: &str) -> SmallVec<[&str; 16]> {
 
 /// Returns every valid IBAN among the words of `text`, and the other words if there is an IBAN.
 pub(super) fn split_all_ibans(text: &str) -> (Vec<NormalizedText>, Option<String>) {
+    if text.len() < *IBAN_LENGTHS.start() || !has_ascii_digit(text) {
+        return (Vec::new(), None);
+    }
     let words = split_words(text);
     let (mut ibans, mut other_words) = (Vec::new(), SmallVec::<[&str; 16]>::new());
     let mut remaining_words = &words[..];
@@ -256,9 +271,17 @@ pub fn contains_iban(text: &str) -> bool {
     !split_all_ibans(text).0.is_empty()
 }
 
+/// Whether the normal form of `text` can have a digit or the branch code `XXX`.
+fn may_have_certain_bic(text: &str) -> bool {
+    has_byte(text.as_bytes(), |byte| matches!(byte, b'0'..=b'9' | b'X' | b'x' | 0x80..))
+}
+
 /// Returns the first word of `text` that is a BIC, or else `text` if it is a punctuated BIC. A BIC
 /// without a digit or the branch code `XXX` may be a word of a name, and is not returned.
 fn find_bic(text: &str) -> Option<NormalizedText> {
+    if !may_have_certain_bic(text) {
+        return None;
+    }
     let words = text.split(|character: char| !character.is_alphanumeric());
     let words = words.filter(|word| word.len() < text.len() && is_bic(word.as_bytes()));
     let punctuated = Some(text).filter(|text| text.contains('-') && !text.contains(' '));
@@ -272,6 +295,9 @@ fn find_bic(text: &str) -> Option<NormalizedText> {
 /// groups of 4, 2 and 2. A BIC without a digit or the branch code `XXX` may be part of a name, and is
 /// not returned.
 pub(super) fn find_all_bics(text: &str) -> Vec<NormalizedText> {
+    if !may_have_certain_bic(text) {
+        return Vec::new();
+    }
     let words = split_words(text);
     let groups = words.windows(3).filter(|group| group.iter().map(|it| it.len()).eq([4, 2, 2]));
     let codes = words.iter().filter_map(|word| match word.as_bytes() {

@@ -1,12 +1,18 @@
 //! Screens each part of a value, so that text beyond a separator does not hide a party.
 
+use std::sync::LazyLock;
+
+use smallvec::SmallVec;
+
 use super::PartyKeys;
 use super::given_names::{is_homonym, parse_given_names};
 use super::names::{
     derive_company_key, derive_reduced_key, is_distinctive_name, is_legal_form, is_syllabic,
 };
 use super::party_keys::{Candidate, Rank, ValueKeys, unify_characters};
-use super::remarks::{NAME_MARKS, Separator, is_given_names, is_pair_of_partners, iter_separators};
+use super::remarks::{
+    NAME_MARKS, Separator, is_given_names, is_pair_of_partners, iter_separators, may_have_separator,
+};
 use super::words::Words;
 use crate::normalization::has_byte;
 use crate::{PartyKind, ScreeningKey, is_screened};
@@ -41,7 +47,7 @@ pub(super) fn add_part_candidates(text: &str, candidates: &mut Vec<Candidate>) {
         if part.len() < text.len() && is_screened(part) {
             let name_key = derive_reduced_key(part).filter(|_| follows_mark);
             candidates.extend(name_key.map(|key| (Rank::Probable, key)));
-            let keys = ValueKeys::derive_whole(part, &PartyKeys::derive(part, PartyKind::Name));
+            let keys = ValueKeys::derive_whole(part, &PartyKeys::derive_exact(part));
             candidates.extend(keys.into_keys().into_iter().map(|key| (Rank::Possible, key)));
         }
         add_segment_candidates(part, candidates);
@@ -55,8 +61,9 @@ pub(super) fn add_part_candidates(text: &str, candidates: &mut Vec<Candidate>) {
 }
 
 /// Splits `text` wherever another value certainly starts, and returns whether each part follows a mark such as `c/o`.
-fn split_parts(text: &str) -> Vec<(&str, bool)> {
-    let (mut parts, mut start, mut follows_mark, mut is_word_start) = (Vec::new(), 0, false, true);
+fn split_parts(text: &str) -> SmallVec<[(&str, bool); 2]> {
+    let (mut parts, mut start, mut follows_mark, mut is_word_start) =
+        (SmallVec::new(), 0, false, true);
     for (offset, character) in text.char_indices() {
         if offset >= start {
             let is_entity = || text[..offset].to_ascii_lowercase().ends_with("&amp");
@@ -75,6 +82,17 @@ fn split_parts(text: &str) -> Vec<(&str, bool)> {
 
 /// Returns the length of the mark that starts at `offset` of `text`.
 fn measure_mark(text: &str, offset: usize) -> Option<usize> {
+    static IS_MARK_START: LazyLock<[[bool; 256]; 2]> = LazyLock::new(|| {
+        let mut tables = [[false; 256]; 2];
+        for mark in NAME_MARKS.iter().chain(&OTHER_MARKS) {
+            tables.iter_mut().zip(mark.bytes()).for_each(|(it, byte)| it[usize::from(byte)] = true);
+        }
+        tables
+    });
+    let start = text.as_bytes()[offset..].first_chunk::<2>()?.map(|it| it.to_ascii_lowercase());
+    if !IS_MARK_START.iter().zip(start).all(|(table, byte)| table[usize::from(byte)]) {
+        return None;
+    }
     NAME_MARKS.iter().chain(&OTHER_MARKS).find_map(|mark| {
         let (word, rest) = text[offset..].split_at_checked(mark.len())?;
         if !word.eq_ignore_ascii_case(mark) {
@@ -115,6 +133,9 @@ fn add_segment_candidates(text: &str, candidates: &mut Vec<Candidate>) {
     let is_hyphen = |&(start, end, it): &(usize, usize, Separator)| {
         it == Separator::Inner && &text[start..end] == "-"
     };
+    if !may_have_separator(text) {
+        return;
+    }
     let separators = Vec::from_iter(iter_separators(text).filter(|it| !is_hyphen(it)));
     let get_end = |index: usize| separators.get(index).map_or(text.len(), |it| it.0);
     let get_segment = |index: usize| text[separators[index].1..get_end(index + 1)].trim();

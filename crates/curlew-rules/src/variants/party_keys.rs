@@ -135,7 +135,7 @@ fn add_name_candidates(text: &str, candidates: &mut Vec<Candidate>) {
 /// Returns every key under which a payment and `curlew screen` compare `text` with the lists, with
 /// repetitions.
 pub fn derive_party_keys(text: &str) -> Vec<ScreeningKey> {
-    ValueKeys::derive(text, &PartyKeys::derive(text, PartyKind::Name)).into_keys()
+    ValueKeys::derive(text, &PartyKeys::derive_exact(text)).into_keys()
 }
 
 fn derive_base_keys(text: &str, former_keys: Option<&PartyKeys>) -> SmallVec<[ScreeningKey; 6]> {

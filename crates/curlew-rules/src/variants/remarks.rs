@@ -8,6 +8,7 @@ use super::names::{
 };
 use super::party_keys::unify_characters;
 use super::words::Words;
+use crate::normalization::has_byte;
 
 /// Bounds the work for one value.
 const MAX_SEPARATOR_COUNT: usize = 12;
@@ -30,9 +31,16 @@ pub(super) enum Separator {
     Inner,
 }
 
+/// Is `false` for most texts without a result of [`iter_separators`].
+pub(super) fn may_have_separator(text: &str) -> bool {
+    has_byte(text.as_bytes(), |byte| {
+        !(byte.is_ascii_alphanumeric() | (byte == b' ') | (byte == b'.'))
+    })
+}
+
 /// Returns the first of [`iter_separators`].
 fn find_separators(text: &str) -> SmallVec<[(usize, usize, Separator); 4]> {
-    if text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b' ') {
+    if !may_have_separator(text) {
         return SmallVec::new();
     }
     iter_separators(text).take(MAX_SEPARATOR_COUNT).collect()
@@ -65,7 +73,7 @@ fn is_number(word: &str) -> bool {
 
 /// Returns the words of `text` that may be an account or registration number.
 pub(super) fn iter_numbers(text: &str) -> impl Iterator<Item = &str> {
-    let words = text.split(|it| {
+    let words = if is_number(text) { text } else { "" }.split(|it| {
         matches!(it, ' ' | ',' | ';' | ':' | '(' | ')' | '[' | ']' | '|' | '\n' | '\r' | '\t')
     });
     words.filter(|word| is_number(word)).map(|it| it.trim_matches(|it: char| !it.is_alphanumeric()))
@@ -75,9 +83,9 @@ pub(super) fn iter_numbers(text: &str) -> impl Iterator<Item = &str> {
 /// of [`NAME_MARKS`] ends a name. `None` if it has none of them.
 pub(super) fn insert_separators(text: &str) -> Option<String> {
     let is_mark = |word: &str| NAME_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(word));
-    let has_break = text.contains(['\n', '\r', '\t']);
+    let has_break = has_byte(text.as_bytes(), |byte| matches!(byte, b'\n' | b'\r' | b'\t'));
     let ends_name = |word| is_mark(word) || is_number(word);
-    let has_separator = has_break || (text.contains(' ') && text.split(' ').any(ends_name));
+    let has_separator = has_break || (text.contains(' ') && text.split([' ']).any(ends_name));
     if !has_separator {
         return None;
     }

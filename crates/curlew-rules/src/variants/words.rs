@@ -39,7 +39,12 @@ impl Words {
     pub(super) fn new(text: &str) -> Self {
         let mut words = Self::default();
         for word in text.split(is_separator).filter(|word| !word.is_empty()) {
-            words.push(NormalizedText::new(word).remove_punctuation().as_bytes());
+            if word.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+                words.bytes.extend(word.bytes().map(|byte| byte.to_ascii_uppercase()));
+                words.ends.push(words.bytes.len());
+            } else {
+                words.push(NormalizedText::new(word).remove_punctuation().as_bytes());
+            }
         }
         if words.bytes.is_ascii() { words } else { words.unify_scripts() }
     }
@@ -60,7 +65,8 @@ impl Words {
     }
 
     pub(super) fn count_characters(&self) -> usize {
-        String::from_utf8_lossy(&self.bytes).chars().count()
+        // A continuation byte of UTF-8 starts with the bits 10.
+        self.bytes.iter().filter(|&&byte| byte >> 6 != 0b10).count()
     }
 
     fn get_bytes(&self, indices: Range<usize>) -> &[u8] {
@@ -70,6 +76,11 @@ impl Words {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.word_count()).map(|index| self.get_bytes(index..index + 1))
+    }
+
+    /// `clone` copies one element at a time.
+    fn copy_words(&self) -> Self {
+        Self { bytes: SmallVec::from_slice(&self.bytes), ends: SmallVec::from_slice(&self.ends) }
     }
 
     /// Returns the words for whose index and bytes `is_kept` holds.
@@ -149,6 +160,9 @@ impl Words {
     }
 
     pub(super) fn remove_legal_forms(&self, forms: &[LegalForm]) -> Self {
+        if forms.is_empty() {
+            return self.copy_words();
+        }
         self.filter(|index, _| !forms.iter().any(|(indices, _)| indices.contains(&index)))
     }
 
@@ -160,7 +174,7 @@ impl Words {
         };
         let ends = std::iter::successors(Some(0), |&start| find_end(&TABLES.titles, start, 2));
         let start = ends.skip(1).last().or_else(|| find_end(&TABLES.prefixes, 0, 1)).unwrap_or(0);
-        self.filter(|index, _| index >= start)
+        if start == 0 { self.copy_words() } else { self.filter(|index, _| index >= start) }
     }
 
     /// Removes the titles within and after a name of several words, as in `Doe, Dr. Jane`.

@@ -21,6 +21,9 @@ const PADDING: &[u8] = b"000000";
 impl Scanner<'_> {
     /// Adds each sequence of whole runs of digits and letters that has the digits of an identifier.
     pub(super) fn find_numbers(&mut self) {
+        if self.code.iter().filter(|it| it.is_ascii_digit()).count() < MIN_NUMBER_DIGIT_COUNT - 1 {
+            return;
+        }
         // One in 97 words such as `Paris257933105971146` has the check digits of an LEI.
         let code = self.code;
         self.established.retain(|it| {
