@@ -110,6 +110,18 @@ impl Extension {
         std::iter::successors(Some(Self::ONE), move |&power| Some(power * self))
     }
 
+    /// Returns the sum of the products of at most 3 `pairs`, with one reduction for each word.
+    #[inline(always)]
+    pub fn sum_products<const N: usize>(pairs: [(Self, Self); N]) -> Self {
+        const { assert!(N <= 3) };
+        let (mut real, mut imaginary) = (0, 0);
+        for (left, right) in pairs {
+            let product = left.multiply_wide(right);
+            (real, imaginary) = (real + product[0], imaginary + product[1]);
+        }
+        Self::new(Element::reduce_product(real), Element::reduce_product(imaginary))
+    }
+
     /// Returns `self * factor + term`, with one reduction for each word.
     #[inline(always)]
     pub fn multiply_add(self, factor: Self, term: Self) -> Self {

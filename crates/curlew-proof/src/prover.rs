@@ -234,25 +234,50 @@ impl RowSumcheck {
 /// Returns the coefficients, without the linear one, of the sum over the slots of the product of their `lines`.
 fn compute_slot_round(lines: &Lines) -> [Extension; DIGIT_COUNT] {
     let (offsets, slopes) = lines.split();
-    let mut sums = [Extension::ZERO; DIGIT_COUNT + 1];
+    let mut sums = [Extension::ZERO; DIGIT_COUNT];
     run_with_bmi2(
         #[inline(always)]
         || {
             let slots = offsets.as_chunks::<DIGIT_COUNT>().0.iter();
             for (offsets, slopes) in slots.zip(slopes.as_chunks::<DIGIT_COUNT>().0) {
-                let mut product = [Extension::ZERO; DIGIT_COUNT + 1];
-                [product[0], product[1]] = [offsets[0], slopes[0]];
-                for degree in 1..DIGIT_COUNT {
-                    for index in (0..=degree).rev() {
-                        let coefficient = product[index];
-                        product[index + 1] =
-                            coefficient.multiply_add(slopes[degree], product[index + 1]);
-                        product[index] = coefficient * offsets[degree];
-                    }
-                }
-                sums.iter_mut().zip(product).for_each(|(sum, term)| *sum += term);
+                let coefficients = multiply_lines(offsets, slopes);
+                sums.iter_mut().zip(coefficients).for_each(|(sum, term)| *sum += term);
             }
         },
     );
-    std::array::from_fn(|index| sums[index + usize::from(index > 0)])
+    sums
+}
+
+/// Returns the coefficients, without the linear one, of the product of the lines with `offsets` and `slopes`.
+#[inline(always)]
+fn multiply_lines(
+    offsets: &[Extension; DIGIT_COUNT],
+    slopes: &[Extension; DIGIT_COUNT],
+) -> [Extension; DIGIT_COUNT] {
+    let [a0, a1, a2] = multiply_line_pair(offsets, slopes, 0);
+    let [b0, b1, b2] = multiply_line_pair(offsets, slopes, 2);
+    let [c0, c1, c2] = multiply_line_pair(offsets, slopes, 4);
+    let [d0, d1, d2, d3, d4] = [
+        a0 * b0,
+        Extension::sum_products([(a0, b1), (a1, b0)]),
+        Extension::sum_products([(a0, b2), (a1, b1), (a2, b0)]),
+        Extension::sum_products([(a1, b2), (a2, b1)]),
+        a2 * b2,
+    ];
+    [
+        c0 * d0,
+        Extension::sum_products([(c0, d2), (c1, d1), (c2, d0)]),
+        Extension::sum_products([(c0, d3), (c1, d2), (c2, d1)]),
+        Extension::sum_products([(c0, d4), (c1, d3), (c2, d2)]),
+        Extension::sum_products([(c1, d4), (c2, d3)]),
+        c2 * d4,
+    ]
+}
+
+/// Returns the coefficients of the product of the lines at `index` and `index + 1`.
+#[inline(always)]
+fn multiply_line_pair(offsets: &[Extension], slopes: &[Extension], index: usize) -> [Extension; 3] {
+    let (left, right) = (index, index + 1);
+    let linear = [(offsets[left], slopes[right]), (slopes[left], offsets[right])];
+    [offsets[left] * offsets[right], Extension::sum_products(linear), slopes[left] * slopes[right]]
 }

@@ -15,6 +15,8 @@ use crate::{Element, MODULUS};
 const ROUND_KEY_COUNT: usize = 15;
 /// The registers that are encrypted together.
 const REGISTER_COUNT: usize = 8;
+/// Fewer words fit in one group of 256-bit registers.
+const MIN_AVX512_WORD_COUNT: usize = 4 * REGISTER_COUNT + 1;
 
 /// [`RoundKeys::try_expand`] with index 0, or `false` if the processor lacks AES-NI or AVX2.
 pub fn try_expand_key(key: &[u8; 32], words: &mut [Element]) -> bool {
@@ -48,6 +50,10 @@ impl RoundKeys {
     #[inline]
     pub fn try_expand(&self, index: u64, words: &mut [Element]) -> bool {
         if is_x86_feature_detected!("vaes") {
+            if words.len() >= MIN_AVX512_WORD_COUNT && is_x86_feature_detected!("avx512f") {
+                // SAFETY: the processor has VAES and AVX-512, and `try_write` has found the other features.
+                return unsafe { write_words_with_avx512(self, index, words) };
+            }
             // SAFETY: the processor has VAES, and `try_write` has found the other features.
             return unsafe { write_words_with_vaes(self, index, words) };
         }
@@ -64,12 +70,12 @@ impl RoundKeys {
 /// Defines the function `$name` for registers with the blocks of the counters `$counter`.
 macro_rules! define_writer {
     ($name:ident, $features:literal, [$($counter:literal),*], $broadcast:expr,
-        $xor:ident, $and:ident, $or:ident, $add:ident, $compare:ident, $round:ident, $last_round:ident) => {
+        $xor:ident, $and:ident, $or:ident, $add:ident, $add_words:ident, $round:ident, $last_round:ident) => {
         #[target_feature(enable = $features)]
         fn $name(RoundKeys(round_keys): &RoundKeys, index: u64, words: &mut [Element]) -> bool {
             const BLOCK_COUNT: usize = [$($counter),*].len();
             const GROUP_WORD_COUNT: usize = 2 * BLOCK_COUNT * REGISTER_COUNT;
-            let (mut counters, mut invalid_lanes) =
+            let (mut counters, mut carries) =
                 (cast([$([$counter, index]),*]), cast([0u128; BLOCK_COUNT]));
             let (groups, last_words) = words.as_chunks_mut::<GROUP_WORD_COUNT>();
             let mut last_group = [Element::ZERO; GROUP_WORD_COUNT];
@@ -88,25 +94,32 @@ macro_rules! define_writer {
                 for blocks in &mut registers {
                     let modulus = cast([[MODULUS; 2]; BLOCK_COUNT]);
                     *blocks = $and($last_round(*blocks, get_key(ROUND_KEY_COUNT - 1)), modulus);
-                    invalid_lanes = $or(invalid_lanes, $compare(*blocks, modulus));
+                    // Only the modulus carries into bit 61.
+                    carries = $or(carries, $add_words(*blocks, cast([[1u64; 2]; BLOCK_COUNT])));
                 }
                 *group = cast(registers);
             }
             last_words.copy_from_slice(&last_group[..last_words.len()]);
-            cast::<_, [u128; BLOCK_COUNT]>(invalid_lanes) == [0; BLOCK_COUNT]
+            cast::<_, [u64; 2 * BLOCK_COUNT]>(carries).iter().all(|&word| word <= MODULUS)
         }
     };
 }
 
 define_writer! {
+    write_words_with_avx512, "vaes,aes,avx512f", [0, 1, 2, 3], _mm512_broadcast_i32x4,
+    _mm512_xor_si512, _mm512_and_si512, _mm512_or_si512, _mm512_add_epi32, _mm512_add_epi64,
+    _mm512_aesenc_epi128, _mm512_aesenclast_epi128
+}
+
+define_writer! {
     write_words_with_vaes, "vaes,aes,avx2", [0, 1], _mm256_broadcastsi128_si256,
-    _mm256_xor_si256, _mm256_and_si256, _mm256_or_si256, _mm256_add_epi32, _mm256_cmpeq_epi64,
+    _mm256_xor_si256, _mm256_and_si256, _mm256_or_si256, _mm256_add_epi32, _mm256_add_epi64,
     _mm256_aesenc_epi128, _mm256_aesenclast_epi128
 }
 
 define_writer! {
     write_words_with_aes_ni, "aes,avx2", [0], std::convert::identity,
-    _mm_xor_si128, _mm_and_si128, _mm_or_si128, _mm_add_epi32, _mm_cmpeq_epi64,
+    _mm_xor_si128, _mm_and_si128, _mm_or_si128, _mm_add_epi32, _mm_add_epi64,
     _mm_aesenc_si128, _mm_aesenclast_si128
 }
 
