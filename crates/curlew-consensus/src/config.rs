@@ -9,8 +9,7 @@ use std::time::Duration;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 
 use crate::MAX_ELAPSED_MS;
-use crate::hosts::HostAliases;
-use crate::peer::{Peer, find_own_index, validate_peers};
+use crate::peer::{Peer, find_own_index, validate_address, validate_peers};
 
 /// The configuration of one ledger node. Start from [`Config::new`].
 #[derive(Clone)]
@@ -101,7 +100,7 @@ impl Config {
                 .map_err(|error| format!("bootstrap_peers: {error}"))?;
         }
         for peer in self.peers.iter().chain(&self.bootstrap_peers) {
-            HostAliases::default().parse_address(&peer.address)?;
+            validate_address(&peer.address)?;
         }
         let identity = self.keystore.public_key();
         let identity_index = self.peers.iter().position(|peer| peer.identity == identity);

@@ -5,8 +5,8 @@ use commonware_p2p::{Address, AddressableManager as _};
 use commonware_utils::ordered::Map;
 use parking_lot::Mutex;
 
-use crate::hosts::HostAliases;
-use crate::peer::{PeerKey, decode_peer_key};
+use crate::network::Dials;
+use crate::peer::{PeerKey, decode_peer_key, validate_address};
 use crate::{MAX_NODE_COUNT, Peer};
 
 /// Two disjoint epochs and this node.
@@ -34,7 +34,7 @@ struct State {
 pub struct Connections {
     own_key: PeerKey,
     genesis_peers: Vec<Peer>,
-    aliases: HostAliases,
+    dials: Dials,
     state: Mutex<State>,
 }
 
@@ -43,10 +43,10 @@ impl Connections {
         oracle: lookup::Oracle<PeerKey>,
         own_key: PeerKey,
         genesis_peers: Vec<Peer>,
-        aliases: HostAliases,
+        dials: Dials,
     ) -> Self {
         let state = State { oracle, sets: PeerSets::default(), revision: 0, keys: Vec::new() };
-        Self { own_key, genesis_peers, aliases, state: Mutex::new(state) }
+        Self { own_key, genesis_peers, dials, state: Mutex::new(state) }
     }
 
     /// Applies `change`, and disconnects every node that is then in no set.
@@ -58,7 +58,7 @@ impl Connections {
             return;
         }
         let PeerSets { ordering, bootstrap, execution } = &state.sets;
-        let mut addresses: Vec<(PeerKey, Address)> = Vec::new();
+        let mut addresses: Vec<(PeerKey, &str)> = Vec::new();
         for peer in ordering.iter().chain(bootstrap).chain(execution) {
             if let Some(key) = decode_peer_key(&peer.consensus_key)
                 && let Some(address) = self.resolve_address(peer)
@@ -70,15 +70,18 @@ impl Connections {
         }
         addresses.truncate(MAX_TRACKED_NODE_COUNT - 1);
         state.keys = addresses.iter().map(|(key, _)| key.clone()).collect();
-        state.oracle.track(state.revision, Map::from_iter_dedup(addresses));
+        let aliases = self.dials.set_peers(&self.own_key, addresses).into_iter();
+        let aliases = aliases.map(|(key, alias)| (key, Address::Symmetric(alias)));
+        state.oracle.track(state.revision, Map::from_iter_dedup(aliases));
         state.revision += 1;
     }
 
-    fn resolve_address(&self, peer: &Peer) -> Option<Address> {
+    fn resolve_address<'a>(&'a self, peer: &'a Peer) -> Option<&'a str> {
         let mut genesis_peers = self.genesis_peers.iter();
         let source = genesis_peers.find(|other| other.id == peer.id && peer.address.is_empty());
-        self.aliases
-            .parse_address(&source.unwrap_or(peer).address)
+        let address = &source.unwrap_or(peer).address;
+        validate_address(address)
+            .map(|()| address.as_str())
             .inspect_err(|error| {
                 tracing::warn!(peer_id = peer.id, error, "cannot connect to a node")
             })

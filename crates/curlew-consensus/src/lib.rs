@@ -27,7 +27,6 @@ mod execution;
 pub mod fuzzing;
 mod handle;
 mod handover;
-mod hosts;
 mod inspection;
 mod messages;
 mod network;

@@ -33,12 +33,11 @@ use tokio::sync::mpsc;
 
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
-use self::context::{Dialer, NetworkContext};
-use self::dialing::DialBackoff;
+use self::context::NetworkContext;
+pub use self::dialing::Dials;
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
 use crate::context::PacedClock;
-use crate::hosts::HostAliases;
 use crate::messages::{Approval, Envelope, Proposal, Request, Response, SignatureShare};
 use crate::peer::{PeerKey, derive_private_key};
 use crate::{Config, ConsensusError, MAX_NODE_COUNT, codec};
@@ -178,18 +177,19 @@ pub fn start_network(
     .map(Budgets::new);
     let inner = create_upgrader(private_key.clone());
     let (sender, disconnections) = mpsc::channel(MAX_TRACKED_NODE_COUNT);
+    let dials = Dials::default();
     let network_config = configure_network(
         config,
         ChargingUpgrader {
             inner,
             budgets: inbound_budgets,
+            dials: dials.clone(),
             disconnections: sender,
             added_delay: config.added_delay,
         },
     );
     let mux_context = context.child("mux");
-    let (backoff, aliases) = (DialBackoff::default(), HostAliases::default());
-    let extension = Dialer { backoff, aliases: aliases.clone() };
+    let extension = dials.clone();
     let context = NetworkContext { inner: context, clock: PacedClock::new(), extension };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 
@@ -237,7 +237,7 @@ pub fn start_network(
     Ok((
         senders,
         receivers,
-        Connections::new(oracle, private_key.public_key(), config.peers.clone(), aliases),
+        Connections::new(oracle, private_key.public_key(), config.peers.clone(), dials),
     ))
 }
 
@@ -274,9 +274,10 @@ fn configure_network<U: Upgrader>(config: &Config, upgrader: U) -> lookup::Confi
         max_concurrent_handshakes: NZU32!(curlew_transport::get_handshake_limit() as u32),
         // `Connections` merges the epochs into one set, and a node outside it is disconnected.
         tracked_peer_sets: NZUsize!(1),
-        dial_frequency: Duration::from_millis(40),
-        dial_timeout: Duration::from_secs(5),
-        peer_connection_cooldown: Duration::from_millis(250),
+        dial_frequency: Duration::from_millis(5),
+        // A dial lasts until its peer is reachable. The handshake has its own timeout.
+        dial_timeout: Duration::from_hours(1),
+        peer_connection_cooldown: dialing::CONNECTION_COOLDOWN,
         ping_frequency: inactivity::PING_INTERVAL,
         // A blocked node counts as one of the f faults, also after its operator has repaired it.
         block_duration: Duration::from_secs(10),

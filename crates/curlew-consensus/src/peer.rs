@@ -87,3 +87,11 @@ pub fn list_peer_keys(peers: &[Peer]) -> Vec<PeerKey> {
     let decode = |peer: &Peer| decode_peer_key(&peer.consensus_key).expect("peers are validated");
     peers.iter().map(decode).collect()
 }
+
+/// Fails unless `address` is `host:port`.
+pub fn validate_address(address: &str) -> Result<(), String> {
+    match curlew_transport::Dialer::new(address).is_valid() {
+        true => Ok(()),
+        false => Err(format!("peer address `{address}` is not host:port")),
+    }
+}

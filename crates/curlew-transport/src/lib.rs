@@ -9,8 +9,8 @@
 //! lost; the caller retransmits.
 //!
 //! A connection closes after about 5 seconds in which the peer's host is unreachable, its process
-//! does not answer a message, or its full socket accepts no data. The dialer then redials at
-//! least once a second. With more than 128 peers, an idle or a full connection takes up to 33 seconds.
+//! does not answer a message, or its full socket accepts no data. The dialer then redials every
+//! [`REDIAL_INTERVAL`], or once a second while handshakes fail. With more than 128 peers, an idle or a full connection takes up to 33 seconds.
 //!
 //! Most of a small message's cost is its system calls and the receiver's wake-up. Messages that
 //! are sent to one peer without an `await` in between, or in one [`Endpoint::send_all`], share them.
@@ -46,7 +46,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 pub use descriptors::{get_connection_limit, get_handshake_limit};
-pub use dialer::CONNECT_TIMEOUT;
+pub use dialer::{Dialer, REDIAL_INTERVAL};
 pub use downloads::ReplyClassifier;
 pub use endpoint::Endpoint;
 pub use error::SendError;

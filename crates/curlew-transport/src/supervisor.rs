@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::PeerId;
 use crate::connection::run_connection;
-use crate::dialer::Dialer;
+use crate::dialer::{Dialer, REDIAL_INTERVAL};
 use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
@@ -107,12 +107,17 @@ async fn dial_until_connected<P: PeerId>(
     let (Some(address), Some(dialer)) = (&link.peer.dial_address, dialer) else {
         return pending().await;
     };
-    let mut last_failure = String::new();
+    let add_jitter = |delay: Duration| delay.mul_f64(rand::random_range(0.5..1.0));
+    let (start, mut last_failure) = (Instant::now(), String::new());
+    let mut due_time = start + add_jitter(backoff.delay());
     loop {
-        tokio::time::sleep(backoff.delay().mul_f64(rand::random_range(0.5..1.0))).await;
-        backoff.next_delay();
+        tokio::time::sleep_until(due_time).await;
+        let delay = backoff.next_delay();
+        // Only a handshake costs enough for the whole backoff.
+        due_time = Instant::now() + add_jitter(delay.min(REDIAL_INTERVAL));
         let attempt = async {
-            let socket = services.create_socket(dialer.connect().await?)?;
+            let socket = services.create_socket(dialer.connect(TcpStream::connect).await?)?;
+            due_time = Instant::now() + add_jitter(delay);
             services.handshaker.connect(socket, link.peer.public_key, link.peer.instance).await
         };
         let error = match attempt.await {
@@ -123,7 +128,7 @@ async fn dial_until_connected<P: PeerId>(
         services.metrics.record_handshake_failure(&error);
         let failure = error.to_string();
         // Nodes start in any order, so only a failure that persists is logged, and only once.
-        if backoff.delay() == MAX_BACKOFF && failure != last_failure {
+        if start.elapsed() >= MAX_BACKOFF && failure != last_failure {
             let name = &link.peer.name;
             services
                 .dial_log

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use super::budget::Budgets;
 use super::channel::Channel;
 use super::delay::DelayedReceiver;
+use super::dialing::Dials;
 use crate::peer::PeerKey;
 
 /// The frames of `commonware_p2p::authenticated::lookup`. The channel's number follows the prefix
@@ -24,6 +25,7 @@ const PING_PREFIX: u8 = 1;
 pub struct ChargingUpgrader<U> {
     pub inner: U,
     pub budgets: Budgets,
+    pub dials: Dials,
     /// Gets each peer whose connection ends.
     pub disconnections: mpsc::Sender<PeerKey>,
     /// [`Config::added_delay`](crate::Config::added_delay).
@@ -97,8 +99,12 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
         B: FnOnce(PeerKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
+        // The library checks the peer again after the handshake.
+        let dials = &self.dials;
+        let bouncer = |peer| async move { dials.is_pending(&peer) || bouncer(peer).await };
         let (peer, sender, inner) =
             self.inner.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
+        dials.yield_to_peer(&peer).await;
         let inner = DelayedReceiver::new(inner, self.added_delay);
         Ok((
             peer.clone(),
