@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -29,6 +30,7 @@ const MAX_CANDIDATES: usize = 1 << 16;
 pub struct Candidate {
     pub digest: Digest,
     pub header: Header,
+    pub entry_bytes: usize,
     pub received_at: Instant,
     /// At least one of `body` and `location` is set.
     body: Mutex<Option<Arc<HashedBlock>>>,
@@ -42,6 +44,7 @@ impl Candidate {
         Arc::new(Self {
             digest: block.digest,
             header: block.block.header,
+            entry_bytes: block.block.count_entry_bytes(),
             received_at: Instant::now(),
             body: Mutex::new(Some(Arc::new(block))),
             location: Mutex::new(None),
@@ -189,6 +192,14 @@ impl Chain {
         let state = self.state.lock();
         let mut unrequested = state.unrequested.values().flatten();
         state.candidates.get(digest).or_else(|| unrequested.find(|c| c.digest == *digest)).cloned()
+    }
+
+    /// Returns the unexecuted heights directly below `height` at which no block is retained.
+    pub fn find_missing_heights(&self, height: u64) -> Range<u64> {
+        let state = self.state.lock();
+        let retained = state.by_height.range(..(height, Digest([0; 32]))).next_back();
+        let last_height = retained.map_or(0, |(height, _)| *height).max(state.executed_height);
+        height.min(last_height + 1)..height
     }
 
     /// Waits for a block to arrive, without requesting it.

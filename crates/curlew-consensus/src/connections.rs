@@ -5,7 +5,7 @@ use commonware_p2p::{Address, AddressableManager as _};
 use commonware_utils::ordered::Map;
 use parking_lot::Mutex;
 
-use crate::network::Dials;
+use crate::network::{Dials, PeerActivity};
 use crate::peer::{PeerKey, decode_peer_key, validate_address};
 use crate::{MAX_NODE_COUNT, Peer};
 
@@ -35,6 +35,7 @@ pub struct Connections {
     own_key: PeerKey,
     genesis_peers: Vec<Peer>,
     dials: Dials,
+    pub activity: PeerActivity,
     state: Mutex<State>,
 }
 
@@ -44,9 +45,10 @@ impl Connections {
         own_key: PeerKey,
         genesis_peers: Vec<Peer>,
         dials: Dials,
+        activity: PeerActivity,
     ) -> Self {
         let state = State { oracle, sets: PeerSets::default(), revision: 0, keys: Vec::new() };
-        Self { own_key, genesis_peers, dials, state: Mutex::new(state) }
+        Self { own_key, genesis_peers, dials, activity, state: Mutex::new(state) }
     }
 
     /// Applies `change`, and disconnects every node that is then in no set.

@@ -1,5 +1,6 @@
 //! Authenticated, encrypted connections between ledger nodes.
 
+mod activity;
 mod budget;
 mod channel;
 mod context;
@@ -31,6 +32,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
+pub use self::activity::PeerActivity;
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
 use self::context::NetworkContext;
@@ -177,13 +179,14 @@ pub fn start_network(
     .map(Budgets::new);
     let inner = create_upgrader(private_key.clone());
     let (sender, disconnections) = mpsc::channel(MAX_TRACKED_NODE_COUNT);
-    let dials = Dials::default();
+    let (dials, activity) = (Dials::default(), PeerActivity::default());
     let network_config = configure_network(
         config,
         ChargingUpgrader {
             inner,
             budgets: inbound_budgets,
             dials: dials.clone(),
+            activity: activity.clone(),
             disconnections: sender,
             added_delay: config.added_delay,
         },
@@ -237,7 +240,7 @@ pub fn start_network(
     Ok((
         senders,
         receivers,
-        Connections::new(oracle, private_key.public_key(), config.peers.clone(), dials),
+        Connections::new(oracle, private_key.public_key(), config.peers.clone(), dials, activity),
     ))
 }
 

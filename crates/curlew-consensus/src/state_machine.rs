@@ -63,6 +63,9 @@ pub trait StateMachine: Send + 'static {
     /// overlap with the votes. It must not affect any result or snapshot.
     fn prepare(&mut self, _entries: &[Bytes]) {}
 
+    /// Like [`Self::prepare`], for the next block of a backlog. Its time matters more than its CPU cost.
+    fn prepare_in_parallel(&mut self, _entries: &[Bytes]) {}
+
     /// Returns the rule for the next block. It must follow from the certified results and the release.
     fn get_signing_rule(&self) -> SigningRule {
         SigningRule::AtOnce

@@ -1,6 +1,7 @@
 //! The first half of a block's execution: authenticates its entries, and hands each to its part of the state.
 
 use bytes::Bytes;
+use curlew_crypto::parallel::map_in_parallel;
 use curlew_messages::Network;
 use curlew_messages::activation::Activation;
 use curlew_messages::block::Event;
@@ -20,6 +21,11 @@ use crate::voids::VoidEventCounts;
 
 /// The entries whose signatures are verified together. A larger batch saves little more.
 const SIGNATURE_BATCH_SIZE: usize = 128;
+/// The entries that one thread authenticates in about half a millisecond.
+const PARALLEL_BATCH_SIZE: usize = 16;
+
+/// The body of each valid entry.
+type Bodies = Vec<Option<EntryBody>>;
 
 /// What the entries of a block leave for the advance of the state.
 #[derive(Default)]
@@ -46,15 +52,30 @@ impl Ledger {
     /// Authenticates the `entries` of a block that may be executed next. It changes no result: it
     /// lets most of the execution's time overlap with the votes on the block.
     pub fn prepare(&mut self, entries: &[Bytes]) {
-        if self.prepared.iter().map(|(bytes, _)| bytes).eq(entries) {
-            return;
-        }
-        let groups = Vec::from_iter(entries.chunks(SIGNATURE_BATCH_SIZE));
         let byte_count: usize = entries.iter().map(Bytes::len).sum();
-        let bodies = map_items(&groups, byte_count / size_of::<TransactionRecord>(), |group| {
-            Entry::authenticate_all(&self.network, group)
+        self.authenticate_entries(entries, |authenticate| {
+            let groups = Vec::from_iter(entries.chunks(SIGNATURE_BATCH_SIZE));
+            map_items(&groups, byte_count / size_of::<TransactionRecord>(), |it| authenticate(it))
         });
-        self.prepared = entries.iter().cloned().zip(bodies.into_iter().flatten()).collect();
+    }
+
+    /// Like [`Self::prepare`], on as many threads as shorten it. That costs more CPU time.
+    pub fn prepare_in_parallel(&mut self, entries: &[Bytes]) {
+        self.authenticate_entries(entries, |authenticate| {
+            map_in_parallel(entries.chunks(PARALLEL_BATCH_SIZE).collect(), 1, authenticate)
+        });
+    }
+
+    /// `map_groups` applies its argument to consecutive groups of `entries`.
+    fn authenticate_entries(
+        &mut self,
+        entries: &[Bytes],
+        map_groups: impl FnOnce(&(dyn Fn(&[Bytes]) -> Bodies + Sync)) -> Vec<Bodies>,
+    ) {
+        if !self.prepared.iter().map(|(bytes, _)| bytes).eq(entries) {
+            let bodies = map_groups(&|group| Entry::authenticate_all(&self.network, group));
+            self.prepared = entries.iter().cloned().zip(bodies.into_iter().flatten()).collect();
+        }
     }
 
     pub(crate) fn dispatch_entries(&mut self, entries: &[Bytes]) -> DispatchedEntries {

@@ -14,7 +14,7 @@ use crate::messages::SignatureShare;
 use crate::network::Receiver;
 use crate::node::{BeaconSetup, Node};
 use crate::storage::{Certification, Commit, StoredSnapshot};
-use crate::sync::{download_snapshot, obtain_block};
+use crate::sync::{download_snapshot, obtain_block, prefetch_ancestors};
 use crate::{ConsensusError, MAX_RESULT_BYTES, SigningRule, StateMachine, codec};
 
 /// Blocks between two syncs of the archive's index. After a power loss of every node, each block
@@ -22,6 +22,8 @@ use crate::{ConsensusError, MAX_RESULT_BYTES, SigningRule, StateMachine, codec};
 const ARCHIVE_SYNC_INTERVAL_BLOCKS: u64 = 32;
 /// With more finalized blocks waiting, peers probably hold the complete signatures.
 const CATCH_UP_BACKLOG: usize = 4;
+/// The blocks from which the size of the missing ones below them is estimated.
+const SIZE_SAMPLE_COUNT: usize = 16;
 /// A finalized block that peers no longer find by digest has been superseded by a later one.
 const TIP_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without an executed block, the peers may have pruned what the executor waits for.
@@ -247,6 +249,9 @@ impl<M: StateMachine> Executor<M> {
         let mut header = tip.header;
         let mut path = vec![self.node.chain.insert(tip)];
         while header.height > self.position.height + 1 {
+            let recent = &path[path.len().saturating_sub(SIZE_SAMPLE_COUNT)..];
+            let block_bytes = recent.iter().map(|it| it.entry_bytes).sum::<usize>() / recent.len();
+            prefetch_ancestors(&self.node, &header, block_bytes).await?;
             let parent = obtain_block(&self.node, header.parent, Some(header.height - 1)).await;
             header = parent.header;
             path.push(self.node.chain.insert(parent));
@@ -281,6 +286,9 @@ impl<M: StateMachine> Executor<M> {
             Phase::Application(certifier) => {
                 let height = header.height - certifier.setup.height_offset;
                 certifier.signing_rule = self.machine.get_signing_rule();
+                if !matches!(source, Source::Network { is_catching_up: false }) {
+                    self.machine.prepare_in_parallel(&block.entries);
+                }
                 let execution = self.machine.execute(&block.to_ordered(height));
                 let byte_count = execution.result.len();
                 if byte_count > MAX_RESULT_BYTES {

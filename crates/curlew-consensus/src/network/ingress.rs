@@ -9,6 +9,7 @@ use commonware_stream::{Receiver, Upgrader};
 use rand_core::CryptoRng;
 use tokio::sync::mpsc;
 
+use super::activity::PeerActivity;
 use super::budget::Budgets;
 use super::channel::Channel;
 use super::delay::DelayedReceiver;
@@ -26,6 +27,7 @@ pub struct ChargingUpgrader<U> {
     pub inner: U,
     pub budgets: Budgets,
     pub dials: Dials,
+    pub activity: PeerActivity,
     /// Gets each peer whose connection ends.
     pub disconnections: mpsc::Sender<PeerKey>,
     /// [`Config::added_delay`](crate::Config::added_delay).
@@ -36,14 +38,19 @@ pub struct ChargingReceiver<R> {
     inner: R,
     peer: PeerKey,
     budgets: Budgets,
+    activity: PeerActivity,
     disconnections: mpsc::Sender<PeerKey>,
     /// The library drops a second connection to a peer without reading it.
+    is_admitted: bool,
     has_received: bool,
 }
 
 /// A failed write ends the connection without a failed read.
 impl<R> Drop for ChargingReceiver<R> {
     fn drop(&mut self) {
+        if self.is_admitted {
+            self.activity.record_disconnection(&self.peer);
+        }
         if self.has_received {
             let _ = self.disconnections.try_send(self.peer.clone());
         }
@@ -80,7 +87,9 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
                 inner,
                 peer,
                 budgets: self.budgets,
+                activity: self.activity,
                 disconnections: self.disconnections,
+                is_admitted: false,
                 has_received: false,
             },
         ))
@@ -113,7 +122,9 @@ impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
                 inner,
                 peer,
                 budgets: self.budgets,
+                activity: self.activity,
                 disconnections: self.disconnections,
+                is_admitted: false,
                 has_received: false,
             },
         ))
@@ -125,8 +136,12 @@ impl<R: Receiver> Receiver for ChargingReceiver<R> {
 
     /// Drops what exceeds a budget. Waiting for space would stall the peer's other channels.
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
+        if !std::mem::replace(&mut self.is_admitted, true) {
+            self.activity.record_connection(&self.peer);
+        }
         loop {
             let frame = Bytes::from(self.inner.recv().await?.coalesce());
+            self.activity.record_frame(&self.peer);
             self.has_received = true;
             let channel = match *frame {
                 [PING_PREFIX] => return Ok(frame.into()),
@@ -195,6 +210,8 @@ mod tests {
                     peer,
                     budgets,
                     disconnections,
+                    activity: PeerActivity::default(),
+                    is_admitted: false,
                     has_received: false,
                 };
                 if is_used {

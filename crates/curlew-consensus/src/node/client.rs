@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use commonware_utils::sys_rng;
 use curlew_timers::compute_backoff;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand_core::Rng as _;
 use tokio::sync::oneshot;
 
-use super::Node;
+use super::{Node, PROBE_INTERVAL};
 use crate::ConsensusError;
 use crate::committee::ValidatorSet;
 use crate::messages::{Envelope, Request, Response};
@@ -23,13 +23,15 @@ use crate::peer::PeerKey;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a request has before another one is sent as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// How often a request without any connected peer looks for one.
+const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Client {
     next_id: AtomicU64,
     /// By peer and request id.
     pending: Mutex<HashMap<(PeerKey, u64), oneshot::Sender<Response>>>,
-    /// The peer that last answered first, as an index among the other nodes.
-    preferred_peer: AtomicUsize,
+    /// The peer that last answered first.
+    preferred_peer: Mutex<Option<PeerKey>>,
 }
 
 impl Client {
@@ -38,7 +40,7 @@ impl Client {
             // A response to an earlier process of this node must not match a request.
             next_id: AtomicU64::new(sys_rng().next_u64()),
             pending: Mutex::default(),
-            preferred_peer: AtomicUsize::new(sys_rng().next_u32() as usize),
+            preferred_peer: Mutex::default(),
         }
     }
 }
@@ -100,15 +102,22 @@ impl Node {
         validate: impl Fn(Response) -> Option<T>,
     ) -> T {
         let mut requests = FuturesUnordered::new();
-        let first_peer = self.client.preferred_peer.load(Ordering::Relaxed);
-        for attempt in 0.. {
+        let (mut asked, mut is_first_pass) = (Vec::new(), true);
+        loop {
             // The peers change with the epoch.
-            let peers = self.connections.list_keys();
-            let Some(peer) = (first_peer + attempt).checked_rem(peers.len()) else {
-                tokio::time::sleep(HEDGE_DELAY).await;
+            let peers = self.connections.list_keys().into_iter().filter(|it| !asked.contains(it));
+            let peers =
+                peers.filter_map(|it| Some((self.connections.activity.get_frame_time(&it)?, it)));
+            let preferred = self.client.preferred_peer.lock().clone();
+            let Some(peer) = select_peer(peers, preferred, Instant::now()) else {
+                if asked.is_empty() {
+                    tokio::time::sleep(CONNECTION_POLL_INTERVAL).await;
+                }
+                is_first_pass &= std::mem::take(&mut asked).is_empty();
                 continue;
             };
-            let response = self.send_request(peers[peer].clone(), request.clone());
+            asked.push(peer.clone());
+            let response = self.send_request(peer.clone(), request.clone());
             requests.push(async move { (peer, response.await) });
             let delay = compute_backoff(hedge_delay, REQUEST_TIMEOUT, requests.len() as u32 - 1);
             // A refusal leads straight to the next peer only in the first pass over them.
@@ -117,9 +126,9 @@ impl Node {
                 tokio::select! {
                     Some((responder, response)) = requests.next() => {
                         if let Some(output) = response.and_then(&validate) {
-                            self.client.preferred_peer.store(responder, Ordering::Relaxed);
+                            *self.client.preferred_peer.lock() = Some(responder);
                             return output;
-                        } else if attempt < peers.len() {
+                        } else if is_first_pass {
                             break;
                         }
                     }
@@ -127,8 +136,21 @@ impl Node {
                 }
             }
         }
-        unreachable!("the range of attempts has no end")
     }
+}
+
+/// Returns the one of `peers` that was heard last, unless the `preferred` one has answered the latest probe.
+/// Each of `peers` comes with the time of its last frame.
+fn select_peer(
+    peers: impl Iterator<Item = (Instant, PeerKey)>,
+    preferred: Option<PeerKey>,
+    now: Instant,
+) -> Option<PeerKey> {
+    let get_rank = |(frame_time, peer): &(Instant, PeerKey)| {
+        let is_responsive = now < *frame_time + PROBE_INTERVAL + HEDGE_DELAY;
+        (is_responsive && preferred.as_ref() == Some(peer), *frame_time)
+    };
+    peers.max_by_key(get_rank).map(|(_, peer)| peer)
 }
 
 pub async fn receive_responses(
@@ -140,6 +162,24 @@ pub async fn receive_responses(
         if let Some(sender) = node.client.pending.lock().remove(&(peer, id)) {
             // The requester may have timed out.
             let _ = sender.send(body);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::create_test_configs;
+    use crate::peer::list_peer_keys;
+
+    #[test]
+    fn silent_peer_is_asked_last_even_if_it_is_preferred() {
+        let (keys, start) = (list_peer_keys(&create_test_configs(0..3)[0].peers), Instant::now());
+        let get_time = |offset_ms| start + Duration::from_millis(offset_ms);
+        for (preferred, expected) in [(None, 1), (Some(0), 1), (Some(2), 2)] {
+            let peers = [0, 990, 900].map(get_time).into_iter().zip(keys.clone());
+            let preferred = preferred.map(|index: usize| keys[index].clone());
+            assert_eq!(select_peer(peers, preferred, get_time(1000)), Some(keys[expected].clone()));
         }
     }
 }

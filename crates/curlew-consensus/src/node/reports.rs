@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
+
 use super::Node;
 use crate::peer::PeerKey;
 
@@ -38,6 +40,13 @@ impl Node {
     pub fn count_absent_peers(&self) -> usize {
         let (committee, reports) = (self.get_committee(), self.reports.lock());
         committee.iter_other_keys().filter(|peer| !reports.0.contains_key(peer)).count()
+    }
+
+    /// Returns the highest height that f + 1 other nodes of the committee have recently reported as executed.
+    pub fn get_reported_height(&self) -> u64 {
+        let (committee, reports) = (self.get_committee(), self.reports.lock());
+        let heights = committee.iter_other_keys().filter_map(|peer| Some(reports.0.get(peer)?.1));
+        heights.sorted().nth_back(committee.fault_tolerance()).unwrap_or(0)
     }
 
     /// Returns true unless f + 1 nodes of the committee confirm that this node is current.

@@ -2,15 +2,15 @@
 //!
 //! Simplex broadcasts each notarization and finalization, although every voter assembles both from the
 //! votes. Here a certificate is held, and then sent to the peers whose votes do not show that they are past it.
-//! See journal/ledger-cost.md.
+//! See journal/ledger-cost.md. A peer that connects gets the certificates that lead to the current view at once.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::Decode;
+use commonware_codec::{Decode, Encode};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::Attributable;
 use commonware_cryptography::certificate::Verifier as _;
@@ -85,12 +85,46 @@ impl CertificateQueue {
     }
 }
 
+/// The latest finalization, and the latest certificates of the views after it.
+struct RecentCertificates<C> {
+    finalization: Option<(u64, C)>,
+    /// By view, and whether the certificate is a nullification.
+    later: BTreeMap<(u64, bool), C>,
+}
+
+impl<C> RecentCertificates<C> {
+    fn get_finalized_view(&self) -> u64 {
+        self.finalization.as_ref().map_or(0, |(view, _)| *view)
+    }
+
+    fn add_finalization(&mut self, view: u64, certificate: C) {
+        if view > self.get_finalized_view() {
+            self.finalization = Some((view, certificate));
+            self.later.retain(|&(other_view, _), _| other_view > view);
+        }
+    }
+
+    fn add_certificate(&mut self, view: u64, is_nullification: bool, certificate: C) {
+        if view > self.get_finalized_view() {
+            self.later.insert((view, is_nullification), certificate);
+        }
+        if self.later.len() > MAX_HELD_COUNT {
+            self.later.pop_first();
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &C> {
+        self.finalization.iter().map(|(_, certificate)| certificate).chain(self.later.values())
+    }
+}
+
 struct Shared {
     node: Arc<Node>,
     committee: Arc<ValidatorSet>,
     sender: EpochSender,
     queue: Mutex<CertificateQueue>,
     insertions: Notify,
+    recent: Mutex<RecentCertificates<Certificate>>,
 }
 
 /// Simplex's sender of certificates in one epoch.
@@ -100,12 +134,31 @@ pub struct CertificateSender(Arc<Shared>);
 impl CertificateSender {
     pub fn new(node: Arc<Node>, committee: Arc<ValidatorSet>, sender: EpochSender) -> Self {
         let (queue, insertions) = Default::default();
-        Self(Arc::new(Shared { node, committee, sender, queue, insertions }))
+        let recent = Mutex::new(RecentCertificates { finalization: None, later: BTreeMap::new() });
+        Self(Arc::new(Shared { node, committee, sender, queue, insertions, recent }))
     }
 
-    /// Records the progress that a vote shows. A false one only keeps certificates from its sender.
+    /// Records a certificate, or the progress that a vote shows. A false vote only keeps certificates from its sender.
     pub fn handle_activity(&self, activity: &Activity) {
+        let (recent, view) = (&self.0.recent, activity.view().get());
         let (signer, view) = match activity {
+            Activity::Notarization(it) => {
+                return recent.lock().add_certificate(
+                    view,
+                    false,
+                    Certificate::Notarization(it.clone()),
+                );
+            }
+            Activity::Nullification(it) => {
+                return recent.lock().add_certificate(
+                    view,
+                    true,
+                    Certificate::Nullification(it.clone()),
+                );
+            }
+            Activity::Finalization(it) => {
+                return recent.lock().add_finalization(view, Certificate::Finalization(it.clone()));
+            }
             Activity::Notarize(vote) => (vote.signer(), vote.proposal.parent),
             Activity::Finalize(vote) => (vote.signer(), vote.view()),
             // The voter's timeout may be due to a held certificate.
@@ -127,6 +180,17 @@ impl CertificateSender {
             };
             tokio::time::sleep_until(due_at.into()).await;
             self.release_certificates(Some(Instant::now()));
+        }
+    }
+
+    /// Sends each peer that connects the recent certificates, without end. Simplex repeats one only after
+    /// two timeouts, and the ledger may need that peer's vote.
+    pub async fn update_new_peers(&self) {
+        let mut connections = self.0.node.connections.activity.subscribe_to_connections();
+        loop {
+            let Ok(peer) = connections.recv().await else { continue };
+            let encodings = Vec::from_iter(self.0.recent.lock().iter().map(Encode::encode));
+            encodings.into_iter().for_each(|encoding| self.transmit(vec![peer.clone()], encoding));
         }
     }
 
@@ -224,6 +288,17 @@ mod tests {
         let expected = [(vec![5, 1].into(), vec![1]), (vec![6, 0].into(), vec![])];
         assert_eq!(queue.take_certificates(Some(Instant::now() + HOLD_DURATION)), expected);
         assert_eq!(queue.get_due_time(), None);
+    }
+
+    #[test]
+    fn new_peer_gets_the_latest_finalization_and_a_bounded_number_of_later_certificates() {
+        let mut recent = RecentCertificates { finalization: None, later: BTreeMap::new() };
+        [4, 5, 6].into_iter().for_each(|view| recent.add_certificate(view, false, view));
+        [5, 3].into_iter().for_each(|view| recent.add_finalization(view, 100 + view));
+        [5, 6, 7].into_iter().for_each(|view| recent.add_certificate(view, true, 200 + view));
+        assert_eq!(Vec::from_iter(recent.iter().copied()), [105, 6, 206, 207]);
+        (8..50).for_each(|view| recent.add_certificate(view, true, view));
+        assert!(recent.iter().copied().eq([105].into_iter().chain(34..50)));
     }
 
     #[test]

@@ -119,6 +119,7 @@ async fn run_epoch(
     tokio::select! {
         _ = engine.start(channels.votes, certificate_channel, channels.resolver) => {}
         () = certificates.send_due_certificates() => {}
+        () = certificates.update_new_peers() => {}
     }
     Err(ConsensusError::TaskStopped("consensus"))
 }

@@ -30,10 +30,13 @@ use crate::peer::PeerKey;
 
 /// How long a node whose journal is behind waits for a finalization before it relies on the journal.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while fewer peers than a quorum have answered, so that no view can end without this node.
+const MISSING_QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The decision, without I/O.
 struct Guard {
+    quorum: usize,
     required_report_count: usize,
     /// In ascending order.
     reported_views: Vec<u64>,
@@ -44,6 +47,7 @@ struct Guard {
 impl Guard {
     fn new(fault_tolerance: usize, quorum: usize, journal_view: u64) -> Self {
         Self {
+            quorum,
             // 2f + 1 peers share an honest node with any quorum. No more than a quorum can be
             // required to be up; the 2f peers that this may leave suffice if this node is a fault.
             required_report_count: (2 * fault_tolerance + 1).min(quorum - 1),
@@ -56,6 +60,12 @@ impl Guard {
     fn handle_report(&mut self, view: u64) {
         self.reported_views.push(view);
         self.reported_views.sort_unstable();
+    }
+
+    /// Whether the ledger needs this node's vote, after `duration` without a finalization or a further report.
+    fn is_stalled(&self, duration: Duration) -> bool {
+        let has_quorum = self.reported_views.len() >= self.quorum;
+        duration >= if has_quorum { STALL_TIMEOUT } else { MISSING_QUORUM_TIMEOUT }
     }
 
     fn is_safe(&self, finalized_view: u64, is_stalled: bool) -> bool {
@@ -89,7 +99,7 @@ pub async fn wait_until_safe(
         if committee.own_index.is_some()
             && epoch == committee.epoch
             && !node.lacks_history()
-            && guard.is_safe(finalized_view, progress_at.1.elapsed() >= STALL_TIMEOUT)
+            && guard.is_safe(finalized_view, guard.is_stalled(progress_at.1.elapsed()))
         {
             return Ok(());
         }
@@ -102,6 +112,7 @@ pub async fn wait_until_safe(
                     // The peer no longer knows its views in this epoch. Its handover ends the wait.
                     Ordering::Greater => continue,
                 }
+                progress_at.1 = Instant::now();
                 status.finalization.into_iter().for_each(|encoding| apply_certificate(node, committee, encoding));
                 if !guard.is_journal_stale
                     && let Some(view) = status.requester_vote.and_then(|v| find_lost_vote(committee, journal, v))
@@ -200,6 +211,16 @@ mod tests {
         let mut reported_views = vec![u64::MAX; 3];
         reported_views.extend([100; 7]);
         assert!(create_guard(0, &reported_views).is_safe(101, false));
+    }
+
+    #[test]
+    fn stall_shows_sooner_if_the_peers_that_answer_are_no_quorum() {
+        for (report_count, duration_ms, expected) in
+            [(8, 499, false), (8, 500, true), (9, 2999, false), (9, 3000, true)]
+        {
+            let guard = create_guard(50, &vec![100; report_count]);
+            assert_eq!(guard.is_stalled(Duration::from_millis(duration_ms)), expected);
+        }
     }
 
     #[test]

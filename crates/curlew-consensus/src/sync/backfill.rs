@@ -3,64 +3,28 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_crypto::Digest;
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 use tokio::sync::mpsc;
 
 use super::MAX_HISTORY_REQUESTS;
+use super::history::{ChainItem, download_history};
 use crate::ConsensusError;
 use crate::block::{Block, HashedBlock};
-use crate::messages::{MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
+use crate::messages::{Response, TARGET_RESPONSE_BYTES};
 use crate::node::Node;
-use crate::storage::{Commit, Record, run_blocking};
+use crate::storage::{Commit, run_blocking};
 
-/// A gap that no peer can fill is retried after the others.
-const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Longer than a response takes on a slow link, which a second copy would slow further.
-const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// A longer run of missing heights is filled as several gaps.
 const MAX_GAP_LENGTH: u64 = 1 << 16;
-/// How much longer than the fastest one a request may take. Consensus waits in the same queues.
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 
 /// Consecutive heights whose records are missing or corrupt.
 struct Gap {
     heights: Range<u64>,
     /// The digest of the highest missing commit, or `None` until a later block is executed.
     commit_digest: Option<Digest>,
-}
-
-/// How many requests to keep in flight, and for how many heights each.
-struct Window {
-    request_count: usize,
-    range_length: u64,
-    /// A moving average, because neighbouring blocks can differ in size by any factor.
-    record_bytes: usize,
-    min_latency: Duration,
-}
-
-impl Window {
-    fn new() -> Self {
-        let record_bytes = TARGET_RESPONSE_BYTES;
-        Self { request_count: 1, range_length: 1, record_bytes, min_latency: Duration::MAX }
-    }
-
-    fn handle_response(&mut self, latency: Duration, records: &[Record]) {
-        self.min_latency = self.min_latency.min(latency);
-        self.request_count = match latency - self.min_latency <= MAX_QUEUEING_DELAY {
-            true => (self.request_count + 1).min(MAX_HISTORY_REQUESTS),
-            false => self.request_count.div_ceil(2),
-        };
-        for record in records {
-            self.record_bytes = (7 * self.record_bytes + record.count_payload_bytes()) / 8;
-        }
-        let record_count = TARGET_RESPONSE_BYTES.div_ceil(self.record_bytes.max(1));
-        self.range_length = record_count.clamp(1, MAX_RESPONSE_ITEMS) as u64;
-    }
 }
 
 pub async fn run_backfill(node: Arc<Node>) -> Result<(), ConsensusError> {
@@ -112,6 +76,8 @@ fn find_gap(node: &Node, end_height: u64) -> io::Result<Option<Gap>> {
 
 /// Fills `gap` from the top, and returns whether the peers had all of it.
 async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
+    let Gap { heights, commit_digest: Some(commit_digest) } = gap else { return Ok(false) };
+    tracing::info!(chain_heights = ?heights, "fetching archive records from peers");
     let (sender, mut receiver) = mpsc::channel(MAX_HISTORY_REQUESTS);
     // The responses that arrive during one sync of the archive share the next.
     let write = async {
@@ -122,67 +88,18 @@ async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
         }
         Ok(())
     };
-    Ok(tokio::try_join!(download_gap(node, gap, sender), write)?.0)
+    let download = download_history(node, heights, commit_digest, TARGET_RESPONSE_BYTES, sender);
+    Ok(tokio::try_join!(download, write)?.0)
 }
 
-/// Sends the verified records of `gap` to `output`, and returns whether the peers had all of them.
-///
-/// Only the range above it authenticates a range. Ranges are requested ahead of that, and whatever
-/// such a response lacks or falsifies is requested again with the digest at hand.
-async fn download_gap(
-    node: &Node,
-    gap: Gap,
-    output: mpsc::Sender<Vec<(Block, Commit)>>,
-) -> io::Result<bool> {
-    let Gap { heights: mut unrequested, commit_digest: Some(mut commit_digest) } = gap else {
-        return Ok(false);
-    };
-    tracing::info!(chain_heights = ?unrequested, "fetching archive records from peers");
-    let (mut window, mut requests) = (Window::new(), FuturesOrdered::new());
-    loop {
-        while requests.len() < window.request_count && !unrequested.is_empty() {
-            let start = unrequested.end.saturating_sub(window.range_length).max(unrequested.start);
-            let range = start..std::mem::replace(&mut unrequested.end, start);
-            requests.push_back(async move {
-                let started_at = Instant::now();
-                let records = fetch_range(node, &range, |response| match response {
-                    Response::Records(records) if !records.is_empty() => Some(records),
-                    _ => None,
-                });
-                (records.await, started_at.elapsed(), range)
-            });
-        }
-        let Some((records, latency, mut range)) = requests.next().await else { return Ok(true) };
-        let Some(records) = records else { return Ok(false) };
-        window.handle_response(latency, &records);
-        let verify = move || Ok(verify_history(Response::Records(records), commit_digest));
-        let mut prefetched = run_blocking(verify).await?;
-        while !range.is_empty() {
-            let history = match prefetched.take() {
-                Some(history) => Some(history),
-                None => fetch_range(node, &range, |it| verify_history(it, commit_digest)).await,
-            };
-            let Some(mut history) = history else { return Ok(false) };
-            history.retain(|(_, commit)| range.contains(&commit.height));
-            let (_, lowest) = history.last().expect("the first commit is the highest of `range`");
-            (range.end, commit_digest) = (lowest.height, lowest.previous);
-            output.send(history).await.expect("the receiver outlives the download");
-        }
+impl ChainItem for (Block, Commit) {
+    fn verify_chain(response: Response, digest: Digest) -> Option<Vec<Self>> {
+        verify_history(response, digest)
     }
-}
 
-async fn fetch_range<T>(
-    node: &Node,
-    range: &Range<u64>,
-    validate: impl Fn(Response) -> Option<T>,
-) -> Option<T> {
-    let request = Request::History { height: range.end - 1, lowest_height: range.start };
-    let fetch = node.fetch_with_hedge_delay(request, HEDGE_DELAY, validate);
-    let output = tokio::time::timeout(GAP_TIMEOUT, fetch).await.ok();
-    if output.is_none() {
-        tracing::warn!(chain_heights = ?range, "no peer has sent the missing archive records");
+    fn get_link(&self) -> (u64, Digest) {
+        (self.1.height, self.1.previous)
     }
-    output
 }
 
 /// Returns the records of `response` if their commits are a hash chain from `commit_digest`.
@@ -203,19 +120,7 @@ fn verify_history(response: Response, mut commit_digest: Digest) -> Option<Vec<(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::storage::Certification;
-
-    #[test]
-    fn window_grows_at_any_distance_and_shrinks_with_queueing() {
-        let entries = vec![vec![0; TARGET_RESPONSE_BYTES / 8].into()];
-        let block = Block { entries, ..Block::create_genesis(Digest([0; 32])) };
-        let (mut window, records) = (Window::new(), [Record { block, commit: None }]);
-        let round_trip = Duration::from_millis(300);
-        (0..100).for_each(|_| window.handle_response(round_trip, &records));
-        assert_eq!((window.request_count, window.range_length), (MAX_HISTORY_REQUESTS, 8));
-        window.handle_response(round_trip + 2 * MAX_QUEUEING_DELAY, &records);
-        assert_eq!(window.request_count, MAX_HISTORY_REQUESTS / 2);
-    }
+    use crate::storage::{Certification, Record};
 
     #[test]
     fn history_with_a_changed_block_or_result_is_rejected() {

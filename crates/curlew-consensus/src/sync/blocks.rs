@@ -1,13 +1,17 @@
 //! Fetches blocks that consensus has notarized or finalized.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Digest;
+use tokio::sync::mpsc;
 
-use crate::block::HashedBlock;
+use super::MAX_HISTORY_REQUESTS;
+use super::history::{ChainItem, download_history};
+use crate::block::{HashedBlock, Header};
 use crate::chain::Candidate;
-use crate::messages::{Request, Response};
+use crate::messages::{Request, Response, TARGET_RESPONSE_BYTES};
 use crate::node::Node;
 use crate::storage::run_blocking;
 
@@ -30,14 +34,54 @@ pub async fn obtain_block(node: &Arc<Node>, digest: Digest, height: Option<u64>)
         candidate = node.chain.wait_for(digest) => return candidate,
         candidates = fetch => candidates,
     };
+    let first = node.chain.insert(candidates[0].clone());
+    store_blocks(node, candidates).await;
+    first
+}
+
+/// Downloads the missing ancestors of the finalized block `child` concurrently, if they take several responses and
+/// the peers have executed them. `block_bytes` is an estimate of their size. [`obtain_block`] needs a round
+/// trip for each response.
+pub async fn prefetch_ancestors(
+    node: &Arc<Node>,
+    child: &Header,
+    block_bytes: usize,
+) -> io::Result<()> {
+    let heights = node.chain.find_missing_heights(child.height);
+    let byte_count = (heights.end - heights.start).saturating_mul(block_bytes as u64);
+    if byte_count <= 2 * TARGET_RESPONSE_BYTES as u64
+        || heights.end - 1 > node.get_reported_height()
+    {
+        return Ok(());
+    }
+    let (sender, mut receiver) = mpsc::channel(MAX_HISTORY_REQUESTS);
+    let store = async {
+        while let Some(candidates) = receiver.recv().await {
+            store_blocks(node, candidates).await;
+        }
+    };
+    let download = download_history(node, heights, child.parent, block_bytes, sender);
+    tokio::join!(download, store).0.map(drop)
+}
+
+/// Storing lets the chain release the bodies, so a long gap needs little memory.
+async fn store_blocks(node: &Arc<Node>, candidates: Vec<Arc<Candidate>>) {
     let candidates: Vec<_> = candidates.into_iter().map(|c| node.chain.insert(c)).collect();
-    let (first, task_node) = (candidates[0].clone(), node.clone());
-    // Storing lets the chain release the bodies, so a long gap needs little memory.
+    let task_node = node.clone();
     let outcome = run_blocking(move || {
         candidates.iter().try_for_each(|c| task_node.chain.store(c, &task_node.archive).map(drop))
     });
     node.check_storage(outcome.await);
-    first
+}
+
+impl ChainItem for Arc<Candidate> {
+    fn verify_chain(response: Response, digest: Digest) -> Option<Vec<Self>> {
+        verify_ancestors(response, digest)
+    }
+
+    fn get_link(&self) -> (u64, Digest) {
+        (self.header.height, self.header.parent)
+    }
 }
 
 /// Returns the blocks of `response` if they are a hash chain that starts at `digest`.

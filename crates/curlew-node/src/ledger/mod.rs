@@ -303,6 +303,10 @@ impl StateMachine for ReplicaAdapter {
         self.replica.ledger.prepare(entries);
     }
 
+    fn prepare_in_parallel(&mut self, entries: &[Bytes]) {
+        self.replica.ledger.prepare_in_parallel(entries);
+    }
+
     fn execute(&mut self, block: &OrderedBlock) -> Execution {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = *block;
         let input = self.hooks.alter_block(BlockInput { height, proposer, elapsed_ms, entries });
