@@ -41,6 +41,8 @@ struct AuditorProgress {
     /// The condition at the latest heartbeat or disconnection. Before the first heartbeat,
     /// the recorded one applies.
     observed: Option<Option<Condition>>,
+    /// Whether it has lagged ever since a long pause in its heartbeats.
+    is_recovering: bool,
 }
 
 impl AuditorProgress {
@@ -51,6 +53,7 @@ impl AuditorProgress {
             height: 0,
             entry_ms: None,
             observed: None,
+            is_recovering: false,
         }
     }
 
@@ -99,6 +102,8 @@ impl HeartbeatMonitor {
         self.expire_blocks(now_ms);
         let due_height = self.overdue_block.as_ref().map_or(0, |it| it.get_latest_height(auditor));
         let progress = self.get_progress(now_ms, auditor);
+        let was_absent = now_ms >= progress.heartbeat_ms + SILENCE_MS;
+        progress.is_recovering = (progress.is_recovering || was_absent) && height < due_height;
         if height >= due_height.min(progress.height.saturating_add(1)) {
             progress.progress_ms = now_ms;
         }
@@ -165,7 +170,11 @@ impl HeartbeatMonitor {
         }
         // Unless most auditors are healthy, the fault is this node's or the network's. Silent ones
         // still leave the draw if the healthy ones can form a committee.
-        if 2 * conditions.len() >= network.auditors().count() {
+        // The backlog of an auditor that has returned is no sign of either.
+        let is_suspect = |(auditor, condition): &(&AuditorId, &Condition)| {
+            **condition > Condition::Lagging || !self.auditors[usize::from(auditor.0)].is_recovering
+        };
+        if 2 * conditions.iter().filter(is_suspect).count() >= network.auditors().count() {
             let healthy = network.auditors().filter(|auditor| !conditions.contains_key(auditor));
             let firm_count = BTreeSet::from_iter(healthy.map(|id| network.get_firm(id))).len();
             conditions.retain(|&auditor, &mut condition| {
