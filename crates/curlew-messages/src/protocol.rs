@@ -292,6 +292,8 @@ define_protocol_config! {
     tracks_reaudit_gaps: bool = false, V3 => true;
     /// A re-audit yields to a checkpoint's repair, and does not wait for unresponsive auditors.
     preempts_reaudits: bool = false, V3 => true;
+    /// The move rate also limits re-audits, and the resharing that they request, while payments arrive.
+    paces_reaudits: bool = false, V5 => true;
     /// A re-audit's summary needs the signatures of 7 firms.
     requires_seven_summary_signers: bool = false, V3 => true;
 

@@ -149,6 +149,7 @@ impl VoidWindow {
 }
 
 /// The shares a second that resharing may give each auditor while payments arrive; `None` sets no limit.
+/// It also paces re-audits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveRate(pub Option<u32>);
 

@@ -28,7 +28,7 @@ pub struct ScheduleArguments {
     /// The age up to which `curlew reaudit` without a range covers payments, such as 90d, or unlimited
     #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
     reaudit_window: Option<OptionalDuration<u64>>,
-    /// The shares a second that resharing may give each auditor while payments arrive, such as 12000, or unlimited
+    /// The shares a second that resharing may give each auditor while payments arrive, such as 12000, or unlimited. It also paces re-audits
     #[arg(long, value_name = "COUNT", value_parser = parse_move_rate)]
     move_rate: Option<MoveRate>,
     #[command(flatten)]

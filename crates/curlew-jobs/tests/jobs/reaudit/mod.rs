@@ -6,6 +6,7 @@ mod exclusions;
 mod faults;
 mod incremental;
 mod outages;
+mod pacing;
 mod receipts;
 mod requests;
 mod scheduling;

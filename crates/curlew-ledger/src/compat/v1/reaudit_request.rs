@@ -91,6 +91,7 @@ impl super::Reaudit {
             skipped: Default::default(),
             first_preemption_ms: None,
             stranded: Default::default(),
+            has_full_jobs: false,
         }
     }
 }

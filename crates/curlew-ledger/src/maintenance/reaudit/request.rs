@@ -29,6 +29,8 @@ use crate::maintenance::round::Round;
 
 /// The most positions in one job. A vote on all of them fits in a ledger entry.
 const MAX_JOB_LENGTH: u64 = 1 << 17;
+/// A job over this many positions is full, even if its rows need no evaluation.
+const MIN_FULL_JOB_LENGTH: u64 = 1 << 14;
 /// The multiplications of one auditor in a job. `max_size` screens 16,384 payments of 2 keys against
 /// 100 keys, in about 100 MB.
 const BUDGET: SizeController = SizeController {
@@ -78,6 +80,9 @@ pub(super) struct Reaudit {
     first_preemption_ms: Option<u64>,
     #[serde(with = "curlew_messages::codec::since_v3")]
     pub(super) stranded: stranded::StrandedPayments,
+    /// Whether a job was long or has exceeded its budget. Only then do jobs wait for the pacer.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    has_full_jobs: bool,
 }
 
 impl Reaudit {
@@ -106,6 +111,7 @@ impl Reaudit {
             skipped: VecDeque::new(),
             first_preemption_ms: None,
             stranded: stranded::StrandedPayments::new(context),
+            has_full_jobs: false,
         }
     }
 
@@ -200,6 +206,7 @@ impl Reaudit {
                 self.record_progress(context, resharing, attempt, progress);
             },
         );
+        self.has_full_jobs |= context.network.protocol().paces_reaudits && !remainders.is_empty();
         remainders.into_iter().for_each(|task| self.add_task(task));
         if self.running.job_count() < job_count {
             self.emit_status(context);
@@ -213,10 +220,15 @@ impl Reaudit {
     pub(super) fn start_job(
         &mut self,
         context: &mut Context<'_>,
-        resharing: &Resharing,
+        resharing: &mut Resharing,
         policies: &PolicyHistory,
         baselines: &Baselines,
     ) -> bool {
+        let Some(max_budget) =
+            resharing.pacer.get_max_multiplication_count(context, self.has_full_jobs)
+        else {
+            return false;
+        };
         let retry_count = self.waiting.values().filter(|task| task.details.is_some()).count();
         let is_ready = |task: &&ReauditTask| {
             task.retry.is_due(context.now.time_ms)
@@ -242,6 +254,13 @@ impl Reaudit {
             let Some(job) = context.start_job(Access::Read, vec![range.clone()]) else { continue };
             self.split_task(start, end);
             let task = self.waiting.remove(&start).expect("the task is listed as ready");
+            self.multiplication_budget =
+                self.multiplication_budget.min(max_budget.max(BUDGET.min_size));
+            self.has_full_jobs |= context.network.protocol().paces_reaudits
+                && count_positions(&task) >= MIN_FULL_JOB_LENGTH;
+            if self.has_full_jobs {
+                resharing.pacer.record_reaudit_job(context, self.multiplication_budget);
+            }
             let start = Start {
                 rule_version: self.rule_version(),
                 original_policy,

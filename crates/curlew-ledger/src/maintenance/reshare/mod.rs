@@ -412,8 +412,7 @@ impl Resharing {
             if self.attempts.job_count() < max_job_count
                 && campaign.has_room_for_job()
                 && (campaign.is_urgent() || !context.is_congested())
-                && let Some(max_share_count) =
-                    self.pacer.get_max_share_count(context.now.time_ms, campaign)
+                && let Some(max_share_count) = self.pacer.get_max_share_count(context, campaign)
                 && let Some((task, job)) = campaign.take_task(
                     context,
                     self.flow_start,
