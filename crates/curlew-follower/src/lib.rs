@@ -25,6 +25,7 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::confirmation::{Confirmation, hash_block};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::message::{FeedItem, Message, Outbox, Subscription};
+use curlew_messages::policy_delta::apply_delta;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_proof::CompiledPolicy;
 use curlew_rules::{MemberId, Policy};
@@ -316,11 +317,14 @@ impl Follower {
             Message::Policy { version, content } => {
                 let missing = self.find_missing_policy().filter(|id| id.version == version);
                 let Some(id) = missing.filter(|_| !content.is_empty()) else { return true };
-                let Some(policy) = LoadedPolicy::load(id, content) else { return false };
-                self.policy = Some(policy);
-                self.policy_store.iter().for_each(|store| store.write_policy(id, content));
-                self.timers.stop(Timer::PolicyRequest);
-                true
+                self.load_downloaded_policy(id, content)
+            }
+            Message::PolicyDelta { version, base_version, delta } => {
+                let missing = self.find_missing_policy().filter(|id| id.version == version);
+                let base = self.policy.as_ref().filter(|base| base.id.version == base_version);
+                let Some((id, base)) = missing.zip(base) else { return true };
+                apply_delta(&base.compiled.policy().encode(), delta)
+                    .is_some_and(|content| self.load_downloaded_policy(id, &content))
             }
             Message::Roster { known_version, changes } => {
                 let Some(next) = self.queue.front() else { return true };

@@ -1,8 +1,8 @@
 //! Requests the policy and the roster that the next block names, and reports a long wait for them.
 
-use curlew_messages::NodeId;
 use curlew_messages::block::PolicyId;
 use curlew_messages::message::{Message, Outbox};
+use curlew_messages::{NodeId, ProtocolVersion};
 use tracing::warn;
 
 use crate::{Follower, LoadedPolicy, STALL_TIMEOUT_MS, Timer};
@@ -60,6 +60,24 @@ impl Follower {
         }
     }
 
+    /// Returns whether `content` is that of the policy `id`.
+    pub(crate) fn load_downloaded_policy(&mut self, id: PolicyId, content: &[u8]) -> bool {
+        let Some(policy) = LoadedPolicy::load(id, content) else { return false };
+        self.policy = Some(policy);
+        self.policy_store.iter().for_each(|store| store.write_policy(id, content));
+        self.timers.stop(Timer::PolicyRequest);
+        true
+    }
+
+    fn create_policy_request(&self, version: u64) -> Message<'static> {
+        match &self.policy {
+            Some(base) if self.network().member_version() >= ProtocolVersion::V5 => {
+                Message::GetPolicyDelta { version, base_version: base.id.version }
+            }
+            _ => Message::GetPolicy { version },
+        }
+    }
+
     /// Returns what the next block has long been waiting for, if anything.
     pub fn check_progress(&self, now_ms: u64) -> Result<(), &'static str> {
         match self.wait_timer.has_timed_out(now_ms) {
@@ -81,7 +99,7 @@ impl Follower {
         let roster = self.queue.front().map(|next| next.block.result.header.roster);
         let roster_request = roster.and_then(|needed| self.rosters.create_request(needed));
         let policy_version = self.find_missing_policy().map(|id| id.version);
-        let policy_request = policy_version.map(|version| Message::GetPolicy { version });
+        let policy_request = policy_version.map(|version| self.create_policy_request(version));
         let is_waiting = roster_request.is_some() || policy_request.is_some();
         if self.wait_timer.poll_warning(now_ms, is_waiting) {
             let roster_version = roster.filter(|_| roster_request.is_some()).map(|id| id.version);

@@ -7,12 +7,15 @@ use curlew_messages::segment_requests::{SegmentReply, SegmentRequest};
 /// The [`ReplyClassifier`](curlew_transport::ReplyClassifier) of a client of the ledger nodes.
 pub fn get_reply_prefix(request: &[u8]) -> Option<Vec<u8>> {
     // Other frames are not worth decoding.
-    if !matches!(request.first()?, 2 | 3 | 27 | 31 | 40 | 42 | 45 | 52) {
+    if !matches!(request.first()?, 2 | 3 | 27 | 31 | 40 | 42 | 45 | 52 | 100) {
         return None;
     }
     let (empty_reply, key) = match codec::decode(request).ok()? {
         Message::GetPolicy { version } => {
             (Message::Policy { version, content: &[] }, Some(version))
+        }
+        Message::GetPolicyDelta { version, base_version } => {
+            (Message::PolicyDelta { version, base_version, delta: &[] }, Some(version))
         }
         Message::GetEvidence(EvidenceRequest { request_id, .. }) => {
             (Message::Evidence { request_id, evidence: Box::default() }, Some(request_id))
@@ -49,7 +52,7 @@ mod tests {
 
     use super::*;
 
-    fn list_requests(key: u64) -> [Message<'static>; 8] {
+    fn list_requests(key: u64) -> [Message<'static>; 9] {
         let (request_id, indices) = (key, IndexSet::default());
         [
             Message::GetPolicy { version: key },
@@ -65,6 +68,7 @@ mod tests {
             Message::GetBatchEvidence { request_id, batch: 1, indices, heights: vec![1] },
             Message::GetMaintenanceBlocks { after_height: key },
             Message::GetBlocks { first_height: key, count: 1 },
+            Message::GetPolicyDelta { version: key, base_version: 1 },
         ]
     }
 
@@ -78,6 +82,7 @@ mod tests {
             for (reply, expected_index) in [
                 (Message::Policy { version: key, content: &[7; 100] }, 0),
                 (Message::SegmentReply { request_id: key, reply: blobs }, 4),
+                (Message::PolicyDelta { version: key, base_version: 1, delta: &[7; 100] }, 8),
             ] {
                 let actual =
                     (0..prefixes.len()).filter(|&it| reply.to_frame().starts_with(&prefixes[it]));

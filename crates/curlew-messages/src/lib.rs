@@ -29,6 +29,7 @@ pub mod liveness;
 pub mod maintenance;
 pub mod message;
 mod network;
+pub mod policy_delta;
 pub mod policy_upload;
 pub mod protocol;
 pub mod relay;

@@ -56,6 +56,25 @@ pub enum Message<'a> {
         /// The version.
         version: u64,
     },
+    /// To a ledger node: asks for a policy version as a [delta](crate::policy_delta).
+    #[tag(100, V5)]
+    GetPolicyDelta {
+        /// The version.
+        version: u64,
+        /// A version that the sender has.
+        base_version: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetPolicyDelta`], if the node has `version`.
+    #[tag(101, V5)]
+    PolicyDelta {
+        /// The version.
+        version: u64,
+        /// That of the request. A node that lacks it uses an empty base.
+        base_version: u64,
+        /// The delta.
+        #[serde(with = "serde_bytes")]
+        delta: &'a [u8],
+    },
     /// From a gateway to a ledger node: asks for the parts of a certificate.
     #[tag(3)]
     GetEvidence(EvidenceRequest),

@@ -64,6 +64,12 @@ impl Simulation {
                 let content = policies.get(&version.saturating_sub(1)).cloned();
                 Message::Policy { version, content: &content.unwrap_or_default() }.to_frame()
             }
+            (FeedBehaviour::Forged, Message::PolicyDelta { version, base_version, .. }) => {
+                let policies = &self.consensus.chain.read().policies;
+                let base = policies.get(&base_version).cloned().unwrap_or_default();
+                let delta = &curlew_messages::policy_delta::create_delta(&base, &base);
+                Message::PolicyDelta { version, base_version, delta }.to_frame()
+            }
             (FeedBehaviour::Forged, Message::Roster { known_version, mut changes }) => {
                 changes.0.fill(RosterChange::DrainAuditor(AuditorId(0)));
                 Message::Roster { known_version, changes }.to_frame()

@@ -83,6 +83,7 @@ pub struct Server<H> {
     heartbeats: HeartbeatMonitor,
     timers: TimerMonitor,
     slow_auditors: SlowAuditors,
+    delta_cache: replies::DeltaCache,
     observations: Observations,
     lateness_reporter: Reporter<SlowNodes>,
     confirmed_height: u64,
@@ -107,6 +108,7 @@ impl<H: Host> Server<H> {
             heartbeats,
             timers: TimerMonitor::new(firm, keystore.clone()),
             slow_auditors: SlowAuditors::default(),
+            delta_cache: Arc::default(),
             observations: Observations::default(),
             lateness_reporter: Reporter::new(firm, keystore, EntryBody::Lateness),
             confirmed_height: 0,
@@ -308,6 +310,11 @@ impl<H: Host> Server<H> {
             }
             Message::GetPolicy { version } => {
                 self.spawn_reply(peer, replies::read_policy(host, version));
+            }
+            Message::GetPolicyDelta { version, base_version } => {
+                let cache = self.delta_cache.clone();
+                let reply = replies::read_policy_delta(host, cache, version, base_version);
+                self.spawn_reply(peer, reply);
             }
             Message::GetRoster { known_version, version } => self.spawn_reply(peer, async move {
                 let network = host.get_network();

@@ -11,7 +11,9 @@ use curlew_messages::codec::Stored;
 use curlew_messages::entry::Entry;
 use curlew_messages::evidence::{BatchEvidence, Evidence};
 use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
+use curlew_messages::policy_delta::create_delta;
 use curlew_messages::{IndexSet, NodeId, codec};
+use parking_lot::Mutex;
 
 use super::segments::create_pruned_reply;
 use super::{Archive, Host};
@@ -49,6 +51,37 @@ pub(super) async fn read_policy<H: Host>(host: Arc<H>, version: u64) -> Option<B
         Message::Policy { version, content: &content }.to_frame()
     };
     H::run_blocking(read_reply).await
+}
+
+/// The highest policy version whose delta from its predecessor was requested, and that reply.
+pub(super) type DeltaCache = Arc<Mutex<(u64, Bytes)>>;
+
+/// Any other request gets an empty base, so that no short reply costs a compression twice.
+pub(super) async fn read_policy_delta<H: Host>(
+    host: Arc<H>,
+    cache: DeltaCache,
+    version: u64,
+    base_version: u64,
+) -> Option<Bytes> {
+    let create_reply = move || {
+        let create_frame = |content: &[u8], base: &[u8]| {
+            let delta = &create_delta(base, content);
+            Message::PolicyDelta { version, base_version, delta }.to_frame()
+        };
+        if base_version.checked_add(1) == Some(version) {
+            let (cached_version, frame) = &mut *cache.lock();
+            if *cached_version < version {
+                let content = host.read_policy(version)?;
+                let base = host.read_policy(base_version).unwrap_or_default();
+                (*cached_version, *frame) = (version, create_frame(&content, &base));
+            }
+            if *cached_version == version {
+                return Some(frame.clone());
+            }
+        }
+        Some(create_frame(&host.read_policy(version)?, &[]))
+    };
+    H::run_blocking(create_reply).await?
 }
 
 /// Returns the results at `heights`, up to the first that `archive` lacks or that exceeds a reply.

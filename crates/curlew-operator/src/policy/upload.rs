@@ -50,7 +50,7 @@ impl PolicyUpload {
         Ok(self.remainder.merge_policies(&policy, current)?)
     }
 
-    /// Uploads the policy once for each version, and again only if the ledger lacks and needs it.
+    /// Uploads the policy if the ledger lacks it: once for each version, and again only if the ledger needs it.
     pub(crate) async fn poll_upload(&mut self, session: &mut Session) -> anyhow::Result<()> {
         let version = session.ledger.policy().map_or(1, |loaded| loaded.id.version + 1);
         match &mut self.latest {
@@ -76,7 +76,9 @@ impl PolicyUpload {
                 let policy = self.create_policy(session)?;
                 let (id, content) =
                     (PolicyId { version, digest: policy.digest() }, policy.encode());
-                session.upload_policy(id, &content);
+                if !session.ledger.get_status().await.policy_uploads.contains(&id.digest) {
+                    session.upload_policy(id, &content);
+                }
                 self.latest =
                     Some((id, content, session.ledger.now_ms() + RESUBMISSION_INTERVAL_MS));
             }

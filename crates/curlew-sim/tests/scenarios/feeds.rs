@@ -78,6 +78,20 @@ fn readiness_names_a_policy_that_no_ledger_node_sends() {
     assert!(!names_policy(&mut auditor, 7000));
 }
 
+#[test]
+fn new_policy_reaches_the_followers_as_a_delta_despite_forging_ledger_nodes() {
+    let mut simulation = start_with_three_faulty_nodes(FeedBehaviour::Forged);
+    let replies = capture_frames(&mut simulation, true, |message| {
+        matches!(message, Message::Policy { .. } | Message::PolicyDelta { .. })
+    });
+    simulation.change_policy();
+    simulation.run_for(3000);
+    assert!(complete_payment(&mut simulation, MEMBER).get_outcome().is_some());
+    let (replies, content_length) = (replies.borrow(), simulation.policies()[1].encode().len());
+    assert!(replies.len() >= simulation.network().auditors().count());
+    assert!(replies.iter().all(|(.., frame)| frame.len() < content_length / 10));
+}
+
 /// A follower of 7 ledger nodes, 2 of which may be Byzantine, and the blocks that it can be sent.
 struct ConfirmationFixture {
     simulation: Simulation,

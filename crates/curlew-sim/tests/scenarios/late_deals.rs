@@ -69,7 +69,7 @@ fn refused_transaction_dealt_during_a_gap_is_never_stored() {
     let height = simulation.blocks().len();
     assert!(simulation.run_until(TIMEOUT_MS, |it| it.blocks().len() > height + 120));
     let requests =
-        capture_frames(&mut simulation, false, |it| matches!(it, Message::GetPolicy { .. }));
+        capture_frames(&mut simulation, false, |it| matches!(it, Message::GetPolicyDelta { .. }));
     simulation.end_fault(isolation);
     assert!(simulation.run_until(TIMEOUT_MS, |_| requests.borrow().iter().any(|it| it.0 == node)));
     simulation.send_frame(GATEWAY, node, deal);

@@ -407,7 +407,7 @@ fn queued_blocks_that_a_segment_has_overtaken_show_no_missing_share() {
     // Without the new policy, `auditor` queues the later blocks.
     let withhold_policy = |simulation: &mut Simulation, delivers_answers| {
         simulation.set_frame_filter(move |_, recipient, frame| match codec::decode(frame) {
-            Ok(Message::Policy { .. }) => recipient != auditor,
+            Ok(Message::Policy { .. } | Message::PolicyDelta { .. }) => recipient != auditor,
             Ok(Message::Answers(_) | Message::EncryptedAnswers(_)) => delivers_answers,
             _ => true,
         })
