@@ -101,6 +101,14 @@ impl Policy {
         Ok(size_class.max(required_class))
     }
 
+    /// Whether only its candidates exceed the class that was selected for `payment`. They count from
+    /// [`KeyEncoding::V5`](crate::KeyEncoding::V5) on, which can take effect after the selection.
+    pub fn has_outgrown_size_class(&self, payment: &Payment) -> bool {
+        let key_count = payment.size_class.max(self.minimum_size_class()).key_count();
+        (self.get_screening_keys(payment).len()..self.count_needed_keys(payment))
+            .contains(&key_count)
+    }
+
     /// Returns `payment` in each size class that its transaction can have under this policy, the likeliest
     /// first. The class is no part of the content, so only the ledger's record tells which one it has.
     pub fn iter_paddings(&self, payment: &Payment) -> impl Iterator<Item = Payment> {

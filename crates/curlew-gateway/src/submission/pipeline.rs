@@ -339,7 +339,14 @@ impl Pipeline {
             {
                 _ if has_tombstones => payments.push(create_tombstone(*member, *id_tag)),
                 true => invalid_tags.push(*id_tag),
-                false => payments.push(pending.tagged.to_encoding(key_encoding)),
+                false => {
+                    let tagged = pending.tagged.to_encoding(key_encoding);
+                    // A larger class is public, and can reveal the receiver.
+                    match policy.compiled.policy().has_outgrown_size_class(&tagged.payment) {
+                        true if !has_placeholders => invalid_tags.push(*id_tag),
+                        _ => payments.push(tagged),
+                    }
+                }
             }
             self.stage_times.record(Stage::Queue, 1, now.time_ms - pending.admitted_ms);
         }

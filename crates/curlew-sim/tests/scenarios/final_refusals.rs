@@ -144,6 +144,26 @@ fn refusal_for_a_policy_change_outlasts_the_policy_and_spares_other_payments() {
     assert_final_refusal(&mut simulation, payment, reason);
 }
 
+/// The API has selected the class before member version 5, under which candidates do not count.
+#[test]
+fn payment_whose_candidates_exceed_its_size_class_is_refused_instead_of_enlarged() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let [outgrown, padded] =
+        [("a", SizeClass::Twelve), ("b", SizeClass::DEFAULT)].map(|(id, class)| {
+            let other_address_lines =
+                Vec::from_iter((0..12).map(|it| format!("INN 77070838{it:02}")));
+            let record = PaymentRecord { other_address_lines, ..create_record(&simulation, id) };
+            let mut tagged = tag_payment(&simulation, &record);
+            tagged.payment.size_class = class;
+            assert_eq!(admit_payment(&mut simulation, tagged.clone()), Ok(PaymentState::Pending));
+            tagged
+        });
+    simulation.run_for(3000);
+    let refusal = PaymentState::Refused(RefusalReason::PolicyChanged);
+    assert_eq!(admit_payment(&mut simulation, outgrown), Ok(refusal));
+    assert!(admit_payment(&mut simulation, padded).unwrap().get_position().is_some());
+}
+
 #[test]
 fn queued_payment_to_a_removed_member_gets_no_position() {
     let mut simulation = start_with_window(None);
