@@ -60,6 +60,8 @@ impl Merger<'_> {
             (Ok(claims), Some(completion)) if claims.signers.len() >= PROMISED_THRESHOLD => {
                 let (number, daily_report) = (claims.checkpoint, &completion.report);
                 for &verdict in &daily_report.verdicts {
+                    // A report has this mark under every version, and a certificate only from member version 5 on.
+                    let verdict = DailyVerdict { is_statement_missing: false, ..verdict };
                     self.add_verdict(number, claims.last_position, claims.policy_version, verdict);
                 }
                 if let Some(date) = daily_report.closed_date {
@@ -115,6 +117,7 @@ impl Merger<'_> {
                 unverified: find_rules(DailyMark::Unverified),
                 unauthenticated: find_rules(DailyMark::Unauthenticated),
                 written_off: find_rules(DailyMark::WrittenOff),
+                is_statement_missing: false,
             };
             if [row.unverified, row.unauthenticated]
                 != [verdict.unverified, verdict.unauthenticated].map(RuleMarks::is_set)

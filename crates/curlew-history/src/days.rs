@@ -74,7 +74,10 @@ fn list_errors(
     let mut errors = Vec::new();
     for (&Group { date, currency, member }, verdict) in &checkpoint.verdicts {
         let expected = match Some(date) == closed_date {
-            true => finals.get(&(member, currency)).map(|it| (it.exposure, Some(it.conservation))),
+            true => finals.get(&(member, currency)).map(|it| {
+                let is_unverified = verdict.unverified.is_set();
+                (it.exposure, Some(it.select_conservation(verdict.conservation, is_unverified)))
+            }),
             false => Some((evaluator.evaluate_exposure(policy, date, (member, currency)), None)),
         };
         // A cheating member can fail its own rules, but can never make one pass.

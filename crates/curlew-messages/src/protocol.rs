@@ -234,6 +234,9 @@ define_protocol_config! {
     has_extended_write_offs: bool = false, V3 => true;
     /// A statement that follows a missing one is marked, since its opening balance is not compared.
     marks_uncompared_openings: bool = false, V4 => true;
+    /// Such a statement is compared with the last filed one and the flows since, and a signed verdict states that
+    /// its statement is missing. Gateways read both, so this follows the member version.
+    bridges_missing_statements: bool = false, V5 => true;
     /// If the runs disagree although a dealer is left out, reported corruption is repaired at once, away from that dealer.
     repairs_corruption_early: bool = false, V4 => true;
     /// A checkpoint's repair that goes on to exclude a firm has no backoff.

@@ -46,7 +46,8 @@ fn list_mutations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 fn check_encodings<T: Debug + Serialize + DeserializeOwned>(name: &str) {
     for Sample { bytes, description, .. } in read_samples(name) {
         let value: T = codec::decode(&bytes).expect(&description);
-        assert_eq!(format!("{value:?}"), description);
+        // Release 0.3.0 lacks this field.
+        assert_eq!(format!("{value:?}").replace(", is_statement_missing: false", ""), description);
         assert_eq!(codec::encode(&value), bytes, "{description}");
     }
 }

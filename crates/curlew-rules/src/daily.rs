@@ -20,6 +20,17 @@ pub struct DailyOutcome {
     /// Whether there is a statement, and it agrees with the day's payments and with the previous
     /// closing balance.
     pub conservation: bool,
+    /// The result of `conservation` without that comparison, if it spans a missing statement. A committee that
+    /// lacks the balance or the flows since gives this one, marked as unverified.
+    pub uncompared_conservation: Option<bool>,
+}
+
+impl DailyOutcome {
+    /// Returns the expected `daily_conservation` of a committee that has given `verdict`, with the mark if `is_unverified`.
+    pub fn select_conservation(self, verdict: Option<bool>, is_unverified: bool) -> bool {
+        let is_uncompared = is_unverified && verdict == Some(true);
+        self.uncompared_conservation.filter(|_| is_uncompared).unwrap_or(self.conservation)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +49,8 @@ struct Day {
 pub struct DailyEvaluator {
     days: BTreeMap<SettlementDate, Day>,
     closing_balances: BTreeMap<Account, i128>,
+    /// The accounts whose latest verdicts had no statement.
+    gap_accounts: BTreeSet<Account>,
 }
 
 impl DailyEvaluator {
@@ -88,7 +101,7 @@ impl DailyEvaluator {
     /// Every member that could be a party to the day's payments has verdicts in each of their
     /// currencies. In another currency, only a member with a statement has.
     /// The opening balance is compared with the closing balance of
-    /// the last day on which the account had verdicts, unless that day's statement was missing.
+    /// the account's last statement, plus the net inflow of the days since.
     pub fn close_day(
         &mut self,
         policy: &Policy,
@@ -98,12 +111,21 @@ impl DailyEvaluator {
         let mut evaluate_account = |account| {
             let previous_closing = self.closing_balances.remove(&account);
             let balances = day.get_balances(account);
-            self.closing_balances.extend(balances.map(|[_, closing]| (account, closing)));
-            let conservation = balances.is_some_and(|[opening, closing]| {
-                closing - opening == day.compute_net_inflow(account)
-                    && previous_closing.is_none_or(|previous| previous == opening)
-            });
-            DailyOutcome { exposure: day.evaluate_exposure(policy, account), conservation }
+            let inflow = day.compute_net_inflow(account);
+            let closing =
+                balances.map(|[_, closing]| closing).or(previous_closing.map(|it| it + inflow));
+            self.closing_balances.extend(closing.map(|closing| (account, closing)));
+            let follows_gap = self.gap_accounts.remove(&account);
+            self.gap_accounts.extend(balances.is_none().then_some(account));
+            let is_balanced =
+                balances.is_some_and(|[opening, closing]| closing - opening == inflow);
+            let is_continuous =
+                balances.zip(previous_closing).is_none_or(|([opening, _], it)| it == opening);
+            DailyOutcome {
+                exposure: day.evaluate_exposure(policy, account),
+                conservation: is_balanced && is_continuous,
+                uncompared_conservation: follows_gap.then_some(is_balanced),
+            }
         };
         let accounts = day.list_accounts(policy, date);
         accounts.into_iter().map(|account| (account, evaluate_account(account))).collect()

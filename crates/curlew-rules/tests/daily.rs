@@ -122,5 +122,20 @@ fn opening_balance_must_equal_the_previous_closing_balance() {
     evaluator.add_statement(&build_statement(1, 3, [8, 9]));
     assert_eq!(close_conservation(&mut evaluator, 3), [true, false, false]);
     evaluator.add_statement(&build_statement(2, 4, [1, 1]));
-    assert_eq!(close_conservation(&mut evaluator, 4), [true]);
+    assert_eq!(close_conservation(&mut evaluator, 4), [false]);
+}
+
+#[test]
+fn opening_balance_after_missing_statements_includes_their_flows() {
+    let mut evaluator = DailyEvaluator::default();
+    (0..3).for_each(|member| evaluator.add_statement(&build_statement(member, 1, [9, 9])));
+    close_conservation(&mut evaluator, 1);
+    for day in [2, 3] {
+        evaluator.add_transaction(&build_payment(day, 1));
+        assert_eq!(close_conservation(&mut evaluator, day), [false; 3]);
+    }
+    for (member, balance) in [(0, 7), (1, 9), (2, 9)] {
+        evaluator.add_statement(&build_statement(member, 4, [balance; 2]));
+    }
+    assert_eq!(close_conservation(&mut evaluator, 4), [true, false, true]);
 }

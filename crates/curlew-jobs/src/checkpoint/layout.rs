@@ -133,19 +133,31 @@ impl<'a> Layout<'a> {
     }
 
     /// Returns the slots that the `daily_conservation` of `check` reads: its statement, the previous one
-    /// and its member vector.
+    /// and its member vectors.
     pub(super) fn list_conservation_slots(
         &self,
         check: &FinalCheck,
     ) -> impl Iterator<Item = usize> {
         let own = check.revision.map(|revision| StatementId { group: check.group, revision });
-        let previous = match check.predecessor {
-            Predecessor::Statement(previous) => Some(previous),
-            Predecessor::None | Predecessor::Forgotten => None,
-        };
+        let previous = check.predecessor.get_statement();
         let statements =
             own.into_iter().chain(previous).filter_map(|id| self.find_statement_slot(id));
-        statements.chain(self.find_member_slot(check.group).map(|(_, slot)| slot))
+        let groups = self.list_missed_groups(check).chain([check.group]);
+        statements.chain(groups.filter_map(|group| Some(self.find_member_slot(group)?.1)))
+    }
+
+    /// Returns the groups of the account of `check` between a [`Predecessor::Bridged`] and its date, on the dates with
+    /// payments in its currency.
+    pub(super) fn list_missed_groups(&self, check: &FinalCheck) -> impl Iterator<Item = Group> {
+        let FinalCheck { group, predecessor, .. } = *check;
+        let is_missed = move |fixed: &&FixedTotals| {
+            matches!(predecessor, Predecessor::Bridged(it) if it.group.date < fixed.date)
+                && fixed.date < group.date
+                && usize::from(group.member.0) < fixed.member_count
+                && fixed.senders.iter().any(|sender| sender.currency == group.currency)
+        };
+        let dates = self.plan.copied_totals.iter().filter(is_missed);
+        dates.map(move |fixed| Group { date: fixed.date, ..group })
     }
 
     /// Calls `add` with each run of shares that the well-formed `row` adds to the vector and with the

@@ -115,7 +115,10 @@ impl<'a> Totals<'a> {
             .is_some_and(|(fixed, _)| fixed.is_unauthenticated(check.group));
         let is_evaluated =
             check.revision.is_some() && !check.is_written_off && !outcome.is_unauthenticated;
-        outcome.is_unverified |= is_evaluated && !is_pass && self.has_marked_sender(check.group);
+        // The marks of the senders of a missed date have left the totals with their slots.
+        let is_bridged = matches!(check.predecessor, Predecessor::Bridged(_));
+        outcome.is_unverified |=
+            is_evaluated && !is_pass && (is_bridged || self.has_marked_sender(check.group));
         outcome
     }
 
@@ -193,12 +196,14 @@ impl<'a> Totals<'a> {
         let group = check.group;
         let [opening, closing] =
             self.get_balances(StatementId { group, revision: check.revision? })?;
-        let Extension { real, imaginary } = self.compute_net_inflow(group);
-        let inflow = [real, imaginary, Element::ZERO, Element::ZERO];
+        let inflow = to_digits(self.compute_net_inflow(group));
         let mut differences = vec![subtract(subtract(closing, opening), inflow)];
-        if let Predecessor::Statement(previous) = check.predecessor {
+        if let Some(previous) = check.predecessor.get_statement() {
             let [_, previous_closing] = self.get_balances(previous)?;
-            differences.push(subtract(opening, previous_closing));
+            let missed_groups = self.layout.list_missed_groups(check);
+            let missed_inflow =
+                to_digits(missed_groups.map(|it| self.compute_net_inflow(it)).sum());
+            differences.push(subtract(subtract(opening, previous_closing), missed_inflow));
         }
         Some(differences)
     }
@@ -243,6 +248,10 @@ impl<'a> Totals<'a> {
             })
             .sum()
     }
+}
+
+fn to_digits(Extension { real, imaginary }: Extension) -> Digits {
+    [real, imaginary, Element::ZERO, Element::ZERO]
 }
 
 fn subtract(left: Digits, right: Digits) -> Digits {

@@ -44,6 +44,9 @@ pub struct DailyClaims {
     /// [`DailyVerdict::written_off`](crate::maintenance::checkpoint::DailyVerdict::written_off).
     #[serde(default, skip_serializing_if = "RuleMarks::is_empty")]
     pub written_off: RuleMarks,
+    /// [`DailyVerdict::is_statement_missing`](crate::maintenance::checkpoint::DailyVerdict::is_statement_missing).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub missing_statement: bool,
     /// The names of the checkpoint's committee, by seat.
     pub committee: Vec<String>,
     /// The names of the committee members that signed the verdicts.
@@ -173,6 +176,7 @@ impl DailyProof {
             unverified: verdict.unverified,
             unauthenticated: verdict.unauthenticated,
             written_off: verdict.written_off,
+            missing_statement: verdict.is_statement_missing,
             committee: committee.seats().map(|(_, auditor)| get_name(auditor)).collect(),
             signers: completion.votes.iter().map(|vote| get_name(vote.auditor)).collect(),
         })

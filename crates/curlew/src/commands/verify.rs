@@ -26,7 +26,7 @@ use crate::bulk::{Documents, read_documents};
 use crate::output::{Cell, Format, RowWriter, print_object};
 
 /// The fields of a row. Each kind of certificate has some of the claims among them.
-const COLUMNS: [&str; 23] = [
+const COLUMNS: [&str; 24] = [
     "index",
     "valid",
     "position",
@@ -50,6 +50,7 @@ const COLUMNS: [&str; 23] = [
     "stored_keys_only",
     "finality",
     "sanctions_match",
+    "missing_statement",
 ];
 
 /// The claims that identify a verdict. Two certificates of one verdict can have different signers.

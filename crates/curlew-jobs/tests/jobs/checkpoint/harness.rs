@@ -374,7 +374,14 @@ impl Harness {
             let Group { date, currency, member } = verdict.group;
             let outcome = if Some(date) == report.closed_date {
                 let outcome = expected.remove(&(member, currency)).expect("an extra final verdict");
-                (outcome.exposure, Some(outcome.conservation))
+                // Before version 4, a skipped comparison has no mark.
+                let version = self.simulation.network().get_version_at(report.positions.end - 1);
+                let is_unverified =
+                    verdict.unverified.is_set() || !version.config().marks_uncompared_openings;
+                (
+                    outcome.exposure,
+                    Some(outcome.select_conservation(verdict.conservation, is_unverified)),
+                )
             } else {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };

@@ -49,24 +49,49 @@ fn assert_certificate_is_marked(harness: &Harness, day_offset: u16) {
 }
 
 #[test]
-fn statement_after_missing_ones_is_marked_and_is_the_next_predecessor() {
+fn statement_after_missing_ones_is_compared_and_is_the_next_predecessor() {
     let mut harness = Harness::start(create_config(1, 10));
     let days = [
         (Some(100), Pass, vec![]),
         (None, Fail, vec![MissingStatement]),
-        (Some(1_000_080), Pass, vec![Unverified]),
+        (Some(1_000_080), Fail, vec![Unverified]),
         (Some(1_000_070), Pass, vec![]),
         (None, Fail, vec![MissingStatement]),
         (None, Fail, vec![MissingStatement]),
-        (Some(50), Pass, vec![Unverified]),
-        (Some(41), Fail, vec![]),
+        (Some(1_000_040), Pass, vec![]),
+        (Some(1_000_031), Fail, vec![]),
     ];
     for (day_offset, (opening_balance, verdict, marks)) in (0..).zip(days) {
         let actual = run_day(&mut harness, day_offset, opening_balance);
         assert_eq!(actual, (verdict, marks), "day_offset is {day_offset}");
     }
     assert_certificate_is_marked(&harness, 2);
-    assert_certificate_is_marked(&harness, 6);
+}
+
+#[test]
+fn receiver_is_compared_with_its_inflows_of_the_missed_dates() {
+    for (opening_balance, expected) in [(70, Pass), (60, Fail), (50, Fail)] {
+        let mut harness = Harness::start(create_config(1, 10));
+        let mut verdicts = Vec::new();
+        for (day_offset, balance) in (0..).zip([Some(40), None, None, Some(opening_balance)]) {
+            let receiver = Group { member: MemberId(1), ..get_group(day_offset) };
+            harness.pay([(get_group(day_offset), 1, 10)]);
+            let statement = balance.map(|it| harness.create_statement(receiver, it));
+            harness.state_balances(statement.as_slice());
+            verdicts.extend(harness.close_day(receiver.date)[&receiver].conservation);
+        }
+        assert_eq!(verdicts, [true, false, false, expected == Pass], "{opening_balance}");
+    }
+}
+
+#[test]
+fn statement_is_marked_once_the_totals_of_a_missed_date_have_expired() {
+    for (missed_count, expected) in [(32, Fail), (33, Pass)] {
+        let mut harness = Harness::start(create_config(1, 10));
+        run_day(&mut harness, 0, Some(100));
+        (1..=missed_count).for_each(|day_offset| drop(run_day(&mut harness, day_offset, None)));
+        assert_eq!(run_day(&mut harness, missed_count + 1, Some(5)), (expected, vec![Unverified]));
+    }
 }
 
 #[test]
@@ -77,14 +102,14 @@ fn first_statement_is_marked_if_the_first_date_had_none() {
 }
 
 #[test]
-fn dates_without_payments_neither_skip_the_comparison_nor_clear_the_mark() {
+fn dates_without_payments_do_not_skip_the_comparison() {
     let mut harness = Harness::start(create_config(1, 10));
     run_day(&mut harness, 0, Some(100));
     harness.close_day(get_group(1).date);
     assert_eq!(run_day(&mut harness, 3, Some(91)), (Fail, vec![]));
     run_day(&mut harness, 4, None);
     harness.close_day(get_group(5).date);
-    assert_eq!(run_day(&mut harness, 7, Some(5)), (Pass, vec![Unverified]));
+    assert_eq!(run_day(&mut harness, 7, Some(71)), (Pass, vec![]));
 }
 
 #[test]
@@ -117,8 +142,7 @@ fn close_that_was_planned_before_the_upgrade_is_marked() {
 }
 
 #[test]
-#[should_panic(expected = "the false opening balance passes")]
-fn known_issue_false_opening_balance_after_a_missing_statement_fails() {
+fn false_opening_balance_after_a_missing_statement_fails() {
     let mut harness = Harness::start(create_config(1, 10));
     assert_eq!(run_day(&mut harness, 0, Some(100)), (Pass, vec![]));
     assert_eq!(run_day(&mut harness, 1, None), (Fail, vec![MissingStatement]));
@@ -128,8 +152,7 @@ fn known_issue_false_opening_balance_after_a_missing_statement_fails() {
 }
 
 #[test]
-#[should_panic(expected = "the claims are equal")]
-fn known_issue_certificate_distinguishes_a_missing_statement_from_a_false_one() {
+fn certificate_distinguishes_a_missing_statement_from_a_false_one() {
     let mut harness = Harness::start(create_config(1, 10));
     run_day(&mut harness, 0, Some(100));
     assert_eq!(run_day(&mut harness, 1, Some(5)), (Fail, vec![]));

@@ -299,6 +299,9 @@ impl Checkpoints {
             if context.network.protocol().marks_uncompared_openings {
                 days.mark_uncompared_openings(&mut task.plan);
             }
+            if context.network.member_version().config().bridges_missing_statements {
+                days.bridge_missing_statements(&mut task.plan);
+            }
             let start = Start {
                 plan: task.plan.clone(),
                 inputs,

@@ -46,7 +46,7 @@ impl Days {
         self.premature_closes = Some(dates.filter(|&date| self.has_close_request(date)).collect());
     }
 
-    fn is_premature_close(&self, date: SettlementDate) -> bool {
+    pub(super) fn is_premature_close(&self, date: SettlementDate) -> bool {
         self.premature_closes.as_ref().is_some_and(|dates| dates.contains(&date))
     }
 

@@ -25,6 +25,17 @@ struct Closing {
     revision: Option<(u16, PartPositions)>,
     /// The dates before this one have the closing as their predecessor; `None` for the latest.
     next_date: Option<SettlementDate>,
+    /// Only the latest closing has one, and only without a `revision`.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    gap: Option<Gap>,
+}
+
+/// Consecutive dates of one account without a statement, and the statement before them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Gap {
+    pub(super) statement: StatementId,
+    parts: PartPositions,
+    pub(super) first_date: SettlementDate,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +59,7 @@ impl History {
 
 impl Closings {
     /// Records that `group` has its final verdicts, with the `revision` that counted and its parts.
-    /// No account has final verdicts between its date and `next_closed_date`.
+    /// No account has final verdicts between its date and `next_closed_date`. It ends the account's gap.
     pub(super) fn insert(
         &mut self,
         group: Group,
@@ -59,8 +70,9 @@ impl Closings {
         let empty = History { first_date: date, closings: BTreeMap::new() };
         let history = self.0.entry((currency, member)).or_insert(empty);
         let next_date = match history.find_previous(date) {
-            Some((previous_date, &Closing { revision, next_date })) => {
-                history.closings.insert(previous_date, Closing { revision, next_date: Some(date) });
+            Some((previous_date, &Closing { revision, next_date, .. })) => {
+                let previous = Closing { revision, next_date: Some(date), gap: None };
+                history.closings.insert(previous_date, previous);
                 next_date
             }
             None if history.closings.is_empty() => None,
@@ -69,7 +81,36 @@ impl Closings {
             None => next_closed_date,
         };
         history.first_date = history.first_date.min(date);
-        history.closings.insert(date, Closing { revision, next_date });
+        history.closings.insert(date, Closing { revision, next_date, gap: None });
+    }
+
+    /// Like [`Self::insert`] without a revision, but the account's last statement stays in the totals.
+    pub(super) fn insert_missing(
+        &mut self,
+        group: Group,
+        next_closed_date: Option<SettlementDate>,
+    ) {
+        let gap = self.find_latest(group).and_then(|(date, closing)| {
+            let start_gap = |(revision, parts)| {
+                let statement = StatementId { group: Group { date, ..group }, revision };
+                Gap { statement, parts, first_date: group.date }
+            };
+            closing.revision.map(start_gap).or(closing.gap)
+        });
+        self.insert(group, None, next_closed_date);
+        let history = self.0.get_mut(&(group.currency, group.member)).expect("it has the closing");
+        history.closings.entry(group.date).and_modify(|closing| closing.gap = gap);
+    }
+
+    /// Returns the gap that directly precedes `group`.
+    pub(super) fn find_gap(&self, group: Group) -> Option<Gap> {
+        self.find_latest(group)?.1.gap
+    }
+
+    /// Returns the latest closing of the account of `group`, if that precedes its date.
+    fn find_latest(&self, group: Group) -> Option<(SettlementDate, &Closing)> {
+        let previous = self.0.get(&(group.currency, group.member))?.find_previous(group.date);
+        previous.filter(|(_, closing)| closing.next_date.is_none())
     }
 
     /// Records that `group`, whose account has later closings, had final verdicts.
@@ -82,6 +123,7 @@ impl Closings {
     pub(super) fn remove_part(&mut self, group: Group, position: u64) {
         if let Some(history) = self.0.get_mut(&(group.currency, group.member)) {
             history.closings.retain(|_, closing| {
+                closing.gap.take_if(|gap| gap.parts.contains(&Some(position)));
                 closing.revision.is_none_or(|(_, parts)| !parts.contains(&Some(position)))
             });
         }
@@ -92,10 +134,11 @@ impl Closings {
         self.0.entry((currency, member)).and_modify(|history| _ = history.closings.remove(&date));
     }
 
-    /// Forgets every closing that has a statement.
+    /// Forgets every closing that has a statement, and every gap.
     pub(super) fn remove_balances(&mut self) {
         for history in self.0.values_mut() {
             history.closings.retain(|_, closing| closing.revision.is_none());
+            history.closings.values_mut().for_each(|closing| closing.gap = None);
         }
     }
 
@@ -148,11 +191,13 @@ impl Closings {
     }
 
     /// The statements whose balances stay in the totals. A checkpoint that starts from older totals
-    /// reads their parts from the flows again.
+    /// reads their parts from the flows again. That of a gap can occur twice.
     pub(super) fn list_statements(&self) -> impl Iterator<Item = (StatementId, PartPositions)> {
         self.0.iter().flat_map(|(&(currency, member), history)| {
             history.closings.iter().filter_map(move |(&date, closing)| {
-                let (revision, parts) = closing.revision?;
+                let Some((revision, parts)) = closing.revision else {
+                    return closing.gap.map(|gap| (gap.statement, gap.parts));
+                };
                 Some((StatementId { group: Group { date, currency, member }, revision }, parts))
             })
         })

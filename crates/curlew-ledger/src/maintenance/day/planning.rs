@@ -79,6 +79,7 @@ impl Days {
             }));
         }
         statements.sort_unstable();
+        statements.dedup();
         let finals = closed_date.map(|date| self.list_final_checks(member_count, date));
         let finals = finals.unwrap_or_default();
         Plan {
@@ -172,12 +173,31 @@ impl Days {
     }
 
     /// Marks each statement of `plan` that is evaluated without a predecessor, unless it is of its account's
-    /// first date. No older balance can stand in for a missing one: the account's flows since then are secret.
+    /// first date.
     pub(in crate::maintenance) fn mark_uncompared_openings(&self, plan: &mut Plan) {
         for check in plan.finals.iter_mut().filter(|it| it.revision.is_some() && !it.is_written_off)
         {
             if check.predecessor == Predecessor::None && self.closings.has_earlier_date(check.group)
             {
+                check.predecessor = Predecessor::Forgotten;
+            }
+        }
+    }
+
+    /// Gives each statement of `plan` that follows a gap the predecessor before it, if `plan` copies the member
+    /// vectors of the gap, and marks each missing statement.
+    pub(in crate::maintenance) fn bridge_missing_statements(&self, plan: &mut Plan) {
+        for check in plan.finals.iter_mut().filter(|it| !it.is_written_off) {
+            if check.revision.is_none() {
+                check.predecessor = Predecessor::Unused;
+            } else if let Some(gap) = self.closings.find_gap(check.group)
+                && !self.is_premature_close(check.group.date)
+                && plan.statements.binary_search_by_key(&gap.statement, |it| it.0).is_ok()
+                // The vectors of closed dates expire in the order of their closes.
+                && plan.copied_totals.iter().any(|fixed| fixed.date == gap.first_date)
+            {
+                check.predecessor = Predecessor::Bridged(gap.statement);
+            } else if let Predecessor::Bridged(_) = check.predecessor {
                 check.predecessor = Predecessor::Forgotten;
             }
         }
@@ -218,7 +238,14 @@ impl Days {
         let next_closed_date = later_phases.find(|it| *it.1 == Phase::Closed).map(|it| *it.0);
         for check in finals {
             let add_parts = |revision| (revision, self.groups[&check.group].statements[&revision]);
-            self.closings.insert(check.group, check.revision.map(add_parts), next_closed_date);
+            match check.predecessor {
+                Predecessor::Unused => self.closings.insert_missing(check.group, next_closed_date),
+                _ => self.closings.insert(
+                    check.group,
+                    check.revision.map(add_parts),
+                    next_closed_date,
+                ),
+            }
             self.remove_premature_closings(check.group);
         }
         let groups: Vec<_> = self.list_groups(date).map(|(&group, _)| group).collect();

@@ -31,6 +31,22 @@ pub enum Predecessor {
     /// A balance that was not filed, or that the totals no longer hold. The verdict leaves the
     /// comparison out and is marked as unverified.
     Forgotten,
+    /// The closing balance of this statement, plus the net inflow of the dates since, which had none. The
+    /// plan copies their member vectors. It requires `bridges_missing_statements`.
+    Bridged(StatementId),
+    /// Nothing, since the group itself has no statement. Its verdict then states that. It requires
+    /// `bridges_missing_statements`.
+    Unused,
+}
+
+impl Predecessor {
+    /// Returns the statement whose closing balance is read.
+    pub fn get_statement(self) -> Option<StatementId> {
+        match self {
+            Self::Statement(statement) | Self::Bridged(statement) => Some(statement),
+            Self::None | Self::Forgotten | Self::Unused => None,
+        }
+    }
 }
 
 /// The inputs of one group's final verdicts.
@@ -131,6 +147,7 @@ impl Plan {
                     self.is_written_off(group),
                     check.map(|check| check.is_written_off),
                 ),
+                is_statement_missing: check.is_some_and(|it| it.predecessor == Predecessor::Unused),
             }
         });
         (outcomes.iter().len() == self.intraday.len() + self.finals.len()).then(|| DailyReport {

@@ -81,7 +81,7 @@ pub struct DailyVerdict {
     pub conservation: Option<bool>,
     /// The rules that read an input of the member that was reshared from 4 or 5 holders without a check,
     /// or whose previous closing balance was missing or no longer held. A failed `daily_conservation` also has it if
-    /// another sender in its currency and date is marked.
+    /// another sender in its currency and date is marked, or if it follows a missing statement.
     #[serde(rename = "is_unverified")]
     pub unverified: RuleMarks,
     /// The rules that fail without an evaluation, because totals or statements of the member do not
@@ -91,21 +91,29 @@ pub struct DailyVerdict {
     /// The rules that were not evaluated, and so do not pass, because a transaction is written off.
     #[serde(default, skip_serializing_if = "RuleMarks::is_empty")]
     pub written_off: RuleMarks,
+    /// Whether `daily_conservation` fails because the member filed no complete statement. It is never set
+    /// before member version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_statement_missing: bool,
 }
 
-/// The binary form of [`DailyVerdict::exposure`] and [`DailyVerdict::written_off`]. Format version 1 had a
-/// boolean here, whose encoding the first two variants have.
+/// The binary form of [`DailyVerdict::exposure`], [`DailyVerdict::written_off`] and
+/// [`DailyVerdict::is_statement_missing`]. Format version 1 had a boolean here, whose encoding the first two variants have.
 #[derive(Serialize, Deserialize)]
 enum ExposureField {
     Fail,
     Pass,
     WrittenOff(bool, RuleMarks),
+    MissingStatement(bool, RuleMarks),
 }
 
 impl Serialize for DailyVerdict {
     fn serialize<S: Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
         let exposure = match (self.exposure, self.written_off) {
             _ if sink.is_human_readable() => return Self::serialize(self, sink),
+            (exposure, marks) if self.is_statement_missing => {
+                ExposureField::MissingStatement(exposure, marks)
+            }
             (false, RuleMarks::None) => ExposureField::Fail,
             (true, RuleMarks::None) => ExposureField::Pass,
             (exposure, marks) => ExposureField::WrittenOff(exposure, marks),
@@ -122,12 +130,22 @@ impl<'de> Deserialize<'de> for DailyVerdict {
         }
         let (group, exposure, conservation, unverified, unauthenticated) =
             Deserialize::deserialize(source)?;
+        let is_statement_missing = matches!(exposure, ExposureField::MissingStatement(..));
         let (exposure, written_off) = match exposure {
             ExposureField::Fail => (false, RuleMarks::None),
             ExposureField::Pass => (true, RuleMarks::None),
-            ExposureField::WrittenOff(exposure, marks) => (exposure, marks),
+            ExposureField::WrittenOff(exposure, marks)
+            | ExposureField::MissingStatement(exposure, marks) => (exposure, marks),
         };
-        Ok(Self { group, exposure, conservation, unverified, unauthenticated, written_off })
+        Ok(Self {
+            group,
+            exposure,
+            conservation,
+            unverified,
+            unauthenticated,
+            written_off,
+            is_statement_missing,
+        })
     }
 }
 
