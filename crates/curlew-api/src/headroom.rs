@@ -14,7 +14,7 @@ pub struct DayHeadroom {
     /// The day.
     #[schema(value_type = String, format = Date)]
     pub settlement_date: SettlementDate,
-    /// The source of the daily limits: the version in force.
+    /// The source of the daily limits: the version in force, or from the day's cut-off on that of its verdicts.
     pub policy_version: u64,
     /// The totals have the member's final payments up to this position, and no later one. Absent if they cover no position.
     #[serde(default, skip_serializing_if = "Option::is_none")]

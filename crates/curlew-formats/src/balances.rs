@@ -14,7 +14,7 @@ mod statement;
 use std::collections::BTreeSet;
 use std::io::Read;
 
-pub use csv_reader::{BALANCE_COLUMNS, INFERRED_COLUMN};
+pub use csv_reader::{BALANCE_COLUMNS, EARLIER_DATE_COLUMN, INFERRED_COLUMN};
 use curlew_rules::{Currency, SettlementDate, StatementRecord};
 pub use dates::DateRange;
 pub use signs::PossibleSign;

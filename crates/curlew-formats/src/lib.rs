@@ -18,15 +18,15 @@ mod table;
 mod xml;
 
 pub use balances::{
-    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, INFERRED_COLUMN, PossibleSign,
-    is_balance_file, read_balances,
+    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, EARLIER_DATE_COLUMN, INFERRED_COLUMN,
+    PossibleSign, is_balance_file, read_balances,
 };
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
 pub use payment_ids::{PaymentKey, read_payment_ids, read_payment_keys};
 pub use payments::{
-    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, LocatedPayment, ORIGINAL_ID_COLUMN,
+    ADDRESS_WORDS_COLUMN, FORMER_FIELDS_COLUMN, IdSeries, LocatedPayment, ORIGINAL_ID_COLUMN,
     OTHER_LINES_COLUMN, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader,
     PaymentWriter, REFERENCES_COLUMN, format_former_fields, format_list_cell, parse_former_fields,
     read_payment_messages, read_payments, validate_new_row,

@@ -22,6 +22,7 @@ use crate::source::Source;
 use crate::table::{BYTE_ORDER_MARK, has_title_word};
 use crate::{InputError, MemberCodes};
 use csv_reader::CsvPayments;
+pub use iso20022::IdSeries;
 use iso20022::IsoPayments;
 
 /// What the reader needs besides the file.
@@ -38,6 +39,9 @@ pub struct PaymentOrigin {
     /// The other forms in which earlier releases may have accepted the payment: with the id and the
     /// fields that they derived from the file, or with the padding of its id, which their API kept.
     pub former_records: Vec<PaymentRecord>,
+    /// Where the id has the number of its transaction among those of the file's message with its `EndToEndId`.
+    /// A file with only a part of that message gives the transaction another number.
+    pub number_offset: Option<usize>,
 }
 
 impl PaymentOrigin {

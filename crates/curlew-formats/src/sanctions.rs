@@ -17,7 +17,7 @@ mod xml_schema;
 
 use std::path::Path;
 
-use curlew_rules::ScreeningKey;
+use curlew_rules::ExemptionList;
 pub use list::{Coverage, ListDifference, ListEntry, ListFormat, MatchAssumption, SanctionsList};
 
 use crate::InputError;
@@ -33,7 +33,7 @@ pub fn read_sanctions(path: impl AsRef<Path>) -> Result<SanctionsList, InputErro
 }
 
 /// Reads a plain list of false positives, and returns the sorted, distinct keys that they match by.
-pub fn read_exemptions(path: impl AsRef<Path>) -> Result<Vec<ScreeningKey>, InputError> {
+pub fn read_exemptions(path: impl AsRef<Path>) -> Result<ExemptionList, InputError> {
     Source::open(path.as_ref())
         .and_then(plain::read_exemptions)
         .map_err(|error| error.with_path(path))

@@ -111,6 +111,28 @@ fn ambiguous_amounts_follow_the_file_or_are_errors() {
 }
 
 #[test]
+fn file_that_may_end_within_the_day_of_its_last_date_is_an_error() {
+    let read_last_date = |ending: &str| {
+        let header =
+            "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
+        let text = format!("{header}\na,m01,m02,D1,C1,5,EUR,{ending}");
+        let mut rows = curlew_formats::read_payments(text.as_bytes(), Default::default())?;
+        rows.next().unwrap().map(|(_, record)| record.settlement_date)
+    };
+    for ending in ["2027-01-1", "2027-10-2", "2027/1/3", "2027.01.1"] {
+        assert_error(
+            read_last_date(ending),
+            "line 2: settlement_date: the file ends within a date",
+        );
+    }
+    for ending in
+        ["2027-01-1\n", "2027-01-01", "2027/1/8", "2027-02-3", "1.1.2027", "2027-1-1 0:00"]
+    {
+        assert!(read_last_date(ending).is_ok(), "{ending}");
+    }
+}
+
+#[test]
 fn ambiguous_dates_follow_the_file_or_are_errors() {
     for date in [
         "2027/1/8",

@@ -1,5 +1,6 @@
 //! The values that a gateway derives from a payment with its keys, so that it stores none.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use curlew_crypto::{Digest, Keystore, Secret};
@@ -15,8 +16,10 @@ use curlew_rules::{KeyEncoding, Payment, SizeClass};
 
 use crate::keys::{MemberKeys, derive_group_key};
 
-/// The leading bytes of a content tag, which do not depend on the payment's `message_references`.
-const CONTENT_PREFIX_LENGTH: usize = 10;
+/// The bytes of a content tag that also depend on the payment's `other_address_lines`, if it has any.
+const LINE_BYTES: Range<usize> = 6..10;
+/// The same for its `message_references`.
+const REFERENCE_BYTES: Range<usize> = 10..16;
 
 /// A payment with the tags that identify it on the ledger and in the gateway's index.
 #[derive(Clone)]
@@ -26,7 +29,7 @@ pub struct TaggedPayment {
     /// Depends on the payment id and the content, so equal contents have unrelated tags. It is
     /// under the current key; see [`Self::find_content_key`] for that of an earlier attempt.
     pub content_tag: Tag,
-    /// The `content_tag` of the payment without its `message_references`.
+    /// The `content_tag` of the payment without its `message_references` and `other_address_lines`.
     pub base_content_tag: Tag,
     /// The content.
     pub payment: Payment,
@@ -46,19 +49,32 @@ fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, content: &[u8]) -> T
     derive_tag(keystore, "gateway/content-tag", &[&id_tag.0, content])
 }
 
-/// Returns the content tag of `payment`, and the one without its references.
+/// Returns the content tag of `payment`, and the one without its references and lines.
 fn derive_content_tags(keystore: &dyn Keystore, id_tag: Tag, payment: &Payment) -> [Tag; 2] {
     let base_tag = derive_content_tag(keystore, id_tag, &payment.to_identity_bytes());
-    let Some(references) = payment.screening_keys.reference_digest() else { return [base_tag; 2] };
-    let mut tag = derive_tag(keystore, "gateway/reference-tag", &[&base_tag.0, &references.0]);
-    tag.0[..CONTENT_PREFIX_LENGTH].copy_from_slice(&base_tag.0[..CONTENT_PREFIX_LENGTH]);
+    let (mut tag, keys) = (base_tag, &payment.screening_keys);
+    for (purpose, digest, range) in [
+        ("gateway/line-tag", keys.line_digest(), LINE_BYTES),
+        ("gateway/reference-tag", keys.reference_digest(), REFERENCE_BYTES),
+    ] {
+        if let Some(Digest(digest)) = digest {
+            let part = derive_tag(keystore, purpose, &[&base_tag.0, &digest]);
+            tag.0[range.clone()].copy_from_slice(&part.0[range]);
+        }
+    }
     [tag, base_tag]
 }
 
-/// Whether `other_tag` has the content of `tag`. References are compared only if both have them.
-fn matches_content([tag, base_tag]: [Tag; 2], other_tag: Tag) -> bool {
-    [tag, base_tag].contains(&other_tag)
-        || (tag == base_tag && other_tag.0.starts_with(&tag.0[..CONTENT_PREFIX_LENGTH]))
+/// Whether `other` has the content of `tag`. References and lines are compared only if both have them: a message
+/// that release 0.4.0 has converted lacks the lines.
+fn matches_content([Tag(tag), Tag(base)]: [Tag; 2], Tag(other): Tag) -> bool {
+    let matches_part = |range: Range<usize>| {
+        let [part, base_part, other_part] = [&tag, &base, &other].map(|it| &it[range.clone()]);
+        part == base_part || [part, base_part].contains(&other_part)
+    };
+    other.starts_with(&tag[..LINE_BYTES.start])
+        && matches_part(LINE_BYTES)
+        && matches_part(REFERENCE_BYTES)
 }
 
 fn derive_tag(keystore: &dyn Keystore, purpose: &'static str, parts: &[&[u8]]) -> Tag {
@@ -85,12 +101,12 @@ impl TaggedPayment {
         payment: Payment,
         encoding: KeyEncoding,
     ) -> Self {
-        match payment.screening_keys.has_cut_identifier() {
-            true => {
+        match encoding {
+            KeyEncoding::V5 => Self::new(network, keys, payment_id, payment),
+            _ => {
                 let form = payment.to_encoding(encoding).into_owned();
                 Self { payment, ..Self::new(network, keys, payment_id, form) }
             }
-            false => Self::new(network, keys, payment_id, payment),
         }
     }
 

@@ -205,6 +205,9 @@ pub enum BackendError {
     /// The date is closed, so it has no headroom (404).
     #[error("the day {0} is closed; read its totals instead")]
     SentTotalsNotHeld(SettlementDate),
+    /// The date takes no payment, so it has no headroom (404).
+    #[error("the day {0} is outside the date window, and takes no payment")]
+    DateOutsideWindow(SettlementDate),
     /// An advice does not open the commitment at its position (422).
     #[error("{0}")]
     Mismatch(String),
@@ -394,6 +397,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> impl Future<Output = Result<DayReport, BackendError>> + Send;
+
+    /// Returns the version and content of the policy whose daily limits hold for `date`.
+    fn get_daily_policy(
+        &self,
+        date: SettlementDate,
+    ) -> impl Future<Output = Result<(u64, Arc<Policy>), BackendError>> + Send;
 
     /// Returns what the member has sent on the open `date`, without a request to any other node.
     fn get_sent_totals(

@@ -153,6 +153,7 @@ impl From<BackendError> for ApiError {
             BackendError::TotalsNotFixed(_) => describe(ProblemKind::TotalsNotFixed),
             BackendError::NotFound
             | BackendError::TotalsNotHeld(_)
+            | BackendError::DateOutsideWindow(_)
             | BackendError::SentTotalsNotHeld(_) => describe(ProblemKind::NotFound),
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),

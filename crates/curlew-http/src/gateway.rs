@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use curlew_api::ProblemKind;
+use http_body_util::BodyExt;
 
 use crate::body::BodyReader;
 use crate::connection::{DrainSignal, Endpoint};
@@ -140,6 +142,15 @@ async fn admit_request<B: GatewayBackend>(
     let permit = gateway.requests.reserve_units(1)?;
     let has_effect =
         request.method() == Method::POST && !READING_PATHS.contains(&request.uri().path());
+    // A handler acts only after it has read the body to its end, and so has dropped `body_guard`.
+    let body_guard = Arc::new(());
+    let unread_body = Arc::downgrade(&body_guard);
+    let request = request.map(|body| {
+        Body::new(body.map_err(move |error| {
+            let _ = &body_guard;
+            error
+        }))
+    });
     let respond = async {
         let response = next.run(request).await;
         if has_effect {
@@ -147,5 +158,6 @@ async fn admit_request<B: GatewayBackend>(
         }
         reserve_response_memory(&gateway.response_memory, response).await.into_response()
     };
-    Ok(attach_permit(revocation.guard_response(respond).await?, permit))
+    let may_have_taken_effect = || has_effect && unread_body.strong_count() == 0;
+    Ok(attach_permit(revocation.guard_response(respond, may_have_taken_effect).await?, permit))
 }

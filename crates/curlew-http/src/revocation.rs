@@ -1,6 +1,6 @@
 //! Ends the requests, responses and connections of a token when that is revoked.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -16,6 +16,8 @@ use tokio::sync::{SetOnce, watch};
 use crate::error::ApiError;
 
 const REVOKED_DETAIL: &str = "the bearer token was revoked during the request";
+const UNKNOWN_OUTCOME_DETAIL: &str = "the bearer token was revoked during the request, which may have taken \
+    effect; repeat it with a valid token";
 
 /// The signal that an API token, or a key of viewer tokens, is no longer valid. Clones share it.
 #[derive(Clone, Default)]
@@ -30,14 +32,20 @@ impl Revocation {
         self.0.initialized()
     }
 
-    /// Awaits `handler`. The revocation cancels it, or ends the body of its response with an error.
+    /// Awaits `handler`. The revocation cancels it, or ends the body of its response with an error. A 401 tells
+    /// a client that nothing has changed, so the status is 503 if the request `may_have_taken_effect`.
     pub async fn guard_response(
         self,
         handler: impl Future<Output = Response>,
+        may_have_taken_effect: impl FnOnce() -> bool,
     ) -> Result<Response, ApiError> {
+        let handler = pin!(handler);
         let response = tokio::select! {
             biased;
-            _ = self.0.wait() => return Err(ApiError::new(ProblemKind::Unauthorized, REVOKED_DETAIL)),
+            _ = self.0.wait() => return Err(match may_have_taken_effect() {
+                true => ApiError::new(ProblemKind::Unavailable, UNKNOWN_OUTCOME_DETAIL),
+                false => ApiError::new(ProblemKind::Unauthorized, REVOKED_DETAIL),
+            }),
             response = handler => response,
         };
         Ok(response.map(|body| Body::new(RevocableBody { body, revocation: self, wait: None })))

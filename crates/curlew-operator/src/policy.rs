@@ -16,7 +16,7 @@ use curlew_ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_messages::maintenance::Proposal;
 use curlew_rules::{
     KeyBasis, LimitRow, ListedKey, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart,
-    ScreeningKey, SizeClass, format_amount,
+    SizeClass, format_amount,
 };
 use futures::future::join_all;
 use serde::Serialize;
@@ -40,8 +40,8 @@ pub struct PolicyUpdate {
     pub limit_rows: Option<Vec<LimitRow>>,
     /// The whole sanctions list.
     pub sanctions_keys: Option<Vec<ListedKey>>,
-    /// The keys of all exemptions.
-    pub exempt_keys: Option<Vec<ScreeningKey>>,
+    /// All exemptions.
+    pub exemptions: Option<curlew_rules::ExemptionList>,
     /// The smallest size class.
     pub minimum_size_class: Option<SizeClass>,
     /// The most keys that may leave the sanctions list.
@@ -60,7 +60,7 @@ impl PolicyUpdate {
         match part {
             PolicyPart::Limits => self.limit_rows.is_some(),
             PolicyPart::SanctionsList => self.sanctions_keys.is_some(),
-            PolicyPart::Exemptions => self.exempt_keys.is_some(),
+            PolicyPart::Exemptions => self.exemptions.is_some(),
             PolicyPart::MinimumSizeClass => self.minimum_size_class.is_some(),
         }
     }
@@ -98,7 +98,8 @@ impl PolicyUpdate {
             size_class.unwrap_or(SizeClass::Two),
         )?;
         let exempt_keys =
-            self.exempt_keys.clone().or_else(|| Some(current?.iter_exempt_keys().collect()));
+            (self.exemptions.as_ref().map(|it| it.select_keys(|key| policy.is_listed(key))))
+                .or_else(|| Some(current?.iter_exempt_keys().collect()));
         Ok(policy.replace_exemptions(exempt_keys.unwrap_or_default())?)
     }
 
@@ -344,7 +345,7 @@ mod tests {
 
     #[test]
     fn omitted_part_is_kept_and_difference_counts_the_rest() {
-        let keys = ["A1", "B2"].map(ScreeningKey::from_identifier);
+        let keys = ["A1", "B2"].map(curlew_rules::ScreeningKey::from_identifier);
         let mut rows = generate_limit_rows(3);
         let previous = Policy::new(3, rows.split_off(1), keys, SizeClass::Six).unwrap();
         rows.extend(&previous.limit_rows()[2..]);
@@ -389,7 +390,7 @@ mod tests {
 
     #[test]
     fn exemption_outlasts_list_updates_until_it_is_withdrawn() {
-        let [first, second] = ["A1", "B2"].map(ScreeningKey::from_identifier);
+        let [first, second] = ["A1", "B2"].map(curlew_rules::ScreeningKey::from_identifier);
         let mut policy = Policy::new(3, [], [first], SizeClass::Two).unwrap();
         for (sanctions_keys, exempt_keys, expected) in [
             (None, Some(vec![first, second]), [false, false]),
@@ -401,7 +402,8 @@ mod tests {
         ] {
             let sanctions_keys =
                 sanctions_keys.map(|keys: Vec<_>| KeyBasis::Stated.label_keys(keys));
-            let update = PolicyUpdate { sanctions_keys, exempt_keys, ..PolicyUpdate::default() };
+            let exemptions = exempt_keys.map(|keys: Vec<_>| keys.into_iter().collect());
+            let update = PolicyUpdate { sanctions_keys, exemptions, ..PolicyUpdate::default() };
             let next = update.apply_to_policy(3, Some(&policy)).unwrap();
             policy = Policy::decode(&next.encode()).unwrap();
             assert_eq!([first, second].map(|key| policy.is_listed(key)), expected, "{update:?}");

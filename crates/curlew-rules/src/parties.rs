@@ -64,13 +64,14 @@ enum KeyForm {
     V4,
     /// [`KeyEncoding::V3`] or [`KeyEncoding::V2`].
     WithoutCandidates,
-    /// With the hash of the identifiers whose keys lack their last 3 characters, if there are any.
-    V5(RankedCandidates, Option<Digest>),
+    /// With the hash of the identifiers whose keys lack their last 3 characters, and that of the
+    /// `other_address_lines`, if there are any.
+    V5(RankedCandidates, Option<Digest>, Option<Digest>),
 }
 
 impl Default for KeyForm {
     fn default() -> Self {
-        Self::V5(RankedCandidates::default(), None)
+        Self::V5(RankedCandidates::default(), None, None)
     }
 }
 
@@ -149,7 +150,7 @@ impl PaymentKeys {
     /// among them.
     pub fn candidates(&self) -> &[ScreeningKey] {
         match &self.form {
-            KeyForm::V5(candidates, _) => &candidates.keys,
+            KeyForm::V5(candidates, ..) => &candidates.keys,
             _ => &self.candidates,
         }
     }
@@ -157,7 +158,7 @@ impl PaymentKeys {
     /// The first [`Self::candidates`], which every transaction of the payment carries.
     pub fn likely_candidates(&self) -> &[ScreeningKey] {
         match &self.form {
-            KeyForm::V5(it, _) => it.keys.get(..it.likely_count).unwrap_or(&it.keys),
+            KeyForm::V5(it, ..) => it.keys.get(..it.likely_count).unwrap_or(&it.keys),
             _ => &[],
         }
     }
@@ -226,7 +227,7 @@ impl PaymentKeys {
     /// Identifies the parties of the record that the keys were derived from, if there is one.
     pub fn party_digest(&self) -> Option<Digest> {
         match (self.party_digest, &self.form) {
-            (Some(parties), KeyForm::V5(_, Some(identifiers))) => {
+            (Some(parties), KeyForm::V5(_, Some(identifiers), _)) => {
                 Some(Digest::compute("payment/whole-parties", [parties.0, identifiers.0].concat()))
             }
             (parties, _) => parties,
@@ -235,7 +236,7 @@ impl PaymentKeys {
 
     /// Whether [`Self::party_digest`] differs from that of [`KeyEncoding::V4`].
     pub fn has_cut_identifier(&self) -> bool {
-        matches!(self.form, KeyForm::V5(_, Some(_)))
+        matches!(self.form, KeyForm::V5(_, Some(_), _))
     }
 
     /// Makes [`Self::party_digest`], and so the content tag and the commitment, cover the link of a return.
@@ -247,6 +248,14 @@ impl PaymentKeys {
     /// Identifies the `message_references` of that record, unless they are empty.
     pub fn reference_digest(&self) -> Option<Digest> {
         self.reference_digest
+    }
+
+    /// Identifies the `other_address_lines` of that record, unless they are empty or precede [`KeyEncoding::V5`].
+    pub fn line_digest(&self) -> Option<Digest> {
+        match self.form {
+            KeyForm::V5(.., lines) => lines,
+            _ => None,
+        }
     }
 
     /// The keys that identified the content in earlier releases.
@@ -335,7 +344,11 @@ impl PaymentRecord {
             has_overflow,
             has_base_overflow,
             variant_count: former.variant_count,
-            form: KeyForm::V5(latest_candidates, hash_cut_identifiers(&values)),
+            form: KeyForm::V5(
+                latest_candidates,
+                hash_cut_identifiers(&values),
+                hash_lines(&self.other_address_lines),
+            ),
             party_digest: Some(hash_parties(&values, word_keys)),
             reference_digest: (!self.message_references.is_empty())
                 .then(|| Digest::compute("payment/references", &self.message_references)),
@@ -433,6 +446,16 @@ fn hash_parties(values: &[Value], address_word_keys: Vec<ScreeningKey>) -> Diges
         bytes.extend_from_slice(&key.fingerprint.to_le_bytes());
     }
     Digest::compute("payment/parties", bytes)
+}
+
+/// Hashes the set of normalized `lines`; a placeholder is no line.
+fn hash_lines(lines: &[String]) -> Option<Digest> {
+    let lines = lines.iter().filter(|line| !is_placeholder(line));
+    let digests = BTreeSet::from_iter(lines.map(|line| {
+        Digest::compute("payment/line", NormalizedText::new(line).remove_punctuation().as_bytes()).0
+    }));
+    (!digests.is_empty())
+        .then(|| Digest::compute("payment/lines", Vec::from_iter(digests).concat()))
 }
 
 /// Hashes each account such as `WALLET00742`, whose key has only 8 characters since it has the syntax of a BIC. The

@@ -71,7 +71,8 @@ pub struct PaymentRecord {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_words: Vec<String>,
     /// Whole address lines that are no party's name, and contact details. They are screened like any value, and only their
-    /// numbers count toward the size class. They are no part of the content, and an advice needs them.
+    /// numbers count toward the size class. An advice needs them. Two payments with one `payment_id` conflict if both have
+    /// such lines, and those differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_address_lines: Vec<String>,
     /// The references of the ISO 20022 transaction that the payment was read from. They are not

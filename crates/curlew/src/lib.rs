@@ -11,6 +11,7 @@ mod day_report;
 mod firms;
 mod ledger_listing;
 mod membership;
+mod message_parts;
 mod payment_file;
 mod reaudit;
 mod reaudit_marks;

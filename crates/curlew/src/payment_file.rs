@@ -54,6 +54,8 @@ pub struct PaymentFile {
     content: Content,
     options: PaymentOptions,
     former_ids: OnceLock<Arc<compat::FormerIds>>,
+    /// By the index of a row, the id that reads give it in place of its own.
+    replaced_ids: OnceLock<Arc<BTreeMap<usize, String>>>,
     /// Whether reads omit [`PaymentRecord::other_address_lines`].
     omits_other_lines: AtomicBool,
 }
@@ -95,7 +97,7 @@ struct Fingerprint {
     index: u32,
     line: u32,
     content: u64,
-    /// `None` if the row has no `message_references`.
+    /// `None` if the row has neither `message_references` nor `other_address_lines`.
     references: Option<NonZeroU64>,
 }
 
@@ -118,6 +120,7 @@ impl PaymentFile {
             content,
             options,
             former_ids: OnceLock::new(),
+            replaced_ids: OnceLock::new(),
             omits_other_lines: false.into(),
         })
     }
@@ -130,6 +133,7 @@ impl PaymentFile {
             content,
             options: PaymentOptions::default(),
             former_ids: OnceLock::new(),
+            replaced_ids: OnceLock::new(),
             omits_other_lines: false.into(),
         }
     }
@@ -231,6 +235,11 @@ impl PaymentFile {
         self.omits_other_lines.store(true, Ordering::Relaxed);
     }
 
+    /// Makes later reads give the rows with the indices of `payment_ids` those ids.
+    pub fn replace_ids(&self, payment_ids: BTreeMap<usize, String>) {
+        self.replaced_ids.get_or_init(|| payment_ids.into());
+    }
+
     /// Fails if the file was written after it was opened, so that unchecked rows are not used.
     pub fn ensure_unchanged(&self) -> anyhow::Result<()> {
         if let Content::File { file, revision } = &self.content {
@@ -274,7 +283,9 @@ impl PaymentFile {
         let (mut reader, path) = (self.open_reader()?, self.path.clone());
         let former_ids = self.former_ids.get().cloned().unwrap_or_default();
         let omits_other_lines = self.omits_other_lines.load(Ordering::Relaxed);
+        let replaced_ids = self.replaced_ids.get().cloned().unwrap_or_default();
         let parser = tokio::task::spawn_blocking(move || {
+            let mut row_index = 0;
             loop {
                 let (mut rows, mut error) = (Vec::with_capacity(CHUNK_ROW_COUNT), None);
                 for result in std::iter::from_fn(|| reader.read_with_origin()).take(CHUNK_ROW_COUNT)
@@ -284,7 +295,12 @@ impl PaymentFile {
                             if omits_other_lines {
                                 payment.0.1.other_address_lines.clear();
                             }
-                            rows.push(convert_payment(former_ids.restore_record(payment)))
+                            let mut payment = former_ids.restore_record(payment);
+                            if let Some(payment_id) = replaced_ids.get(&row_index) {
+                                payment.0.1.payment_id.clone_from(payment_id);
+                            }
+                            row_index += 1;
+                            rows.push(convert_payment(payment))
                         }
                         Err(cause) => error = Some(Err(cause.with_path(&path).into())),
                     }
@@ -315,13 +331,14 @@ impl Fingerprint {
         let ValidatedFields { amount, currency, settlement_date, screening_keys } = fields;
         let content =
             (counterparty, amount, currency, settlement_date, screening_keys.party_digest());
+        let references = (screening_keys.reference_digest(), screening_keys.line_digest());
         Self {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,
             line: line.try_into().unwrap_or(u32::MAX),
             content: hashers[2].hash_one(content),
-            references: (!record.message_references.is_empty())
-                .then(|| NonZeroU64::MIN | hashers[2].hash_one(&record.message_references)),
+            references: (references != (None, None))
+                .then(|| NonZeroU64::MIN | hashers[2].hash_one(references)),
         }
     }
 }

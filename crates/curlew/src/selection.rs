@@ -71,7 +71,7 @@ async fn send_compared_ids<T>(
         );
         if is_accepted && let PaymentSelector::Content(record) = selectors[index] {
             indices.push(index);
-            // Release 0.4.0 refuses these lines, and they are no part of the content.
+            // Release 0.4.0 refuses these lines, and compares the content without them.
             records.push(PaymentRecord { other_address_lines: Vec::new(), ..(**record).clone() });
         }
     }

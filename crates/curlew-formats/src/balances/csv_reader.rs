@@ -1,13 +1,13 @@
 //! Reads balances from a table.
 
-use curlew_rules::{PaymentFault, parse_balance};
+use curlew_rules::{PaymentFault, SettlementDate, parse_balance};
 
 use super::BalanceRow;
 use super::signs::IgnoredColumn;
 use crate::InputError;
 use crate::source::Source;
 use crate::table::{
-    AmountReader, DateReader, Header, Table, parse_currency_cell, unescape_spreadsheet_text,
+    AmountReader, DateReader, Header, Row, Table, parse_currency_cell, unescape_spreadsheet_text,
 };
 
 /// The columns of a balance file.
@@ -16,6 +16,9 @@ pub const BALANCE_COLUMNS: [&str; 5] =
 
 /// The optional column in which `true` marks a day that a converted camt.053 only implies.
 pub const INFERRED_COLUMN: &str = "inferred";
+
+/// The optional column with an earlier day that the statement of a converted camt.053 may also cover.
+pub const EARLIER_DATE_COLUMN: &str = "may_include_date";
 
 pub(super) fn has_balance_column(source: &Source) -> bool {
     let has_column = |column| Header::find(source, &[column]).is_ok();
@@ -29,9 +32,10 @@ pub(super) fn read_rows(
 ) -> Result<Vec<IgnoredColumn>, InputError> {
     let header = Header::find(&source, &BALANCE_COLUMNS)?;
     let indices = header.get_indices(BALANCE_COLUMNS)?;
-    let [inferred_index] = header.get_indices([INFERRED_COLUMN])?;
+    let optional_indices @ [inferred_index, earlier_date_index] =
+        header.get_indices([INFERRED_COLUMN, EARLIER_DATE_COLUMN])?;
     let ignored_columns =
-        (header.list_other_columns(&[&indices[..], &[inferred_index]].concat()).into_iter())
+        (header.list_other_columns(&[&indices[..], &optional_indices].concat()).into_iter())
             .map(|(index, title)| Ok((index, IgnoredColumn::new(&title)?)));
     let mut ignored_columns = (ignored_columns.collect::<Result<Vec<_>, InputError>>())
         .map_err(|error| error.with_line(header.line))?;
@@ -54,29 +58,41 @@ pub(super) fn read_rows(
                     .with_field(INFERRED_COLUMN));
             }
         };
-        let row =
-            parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)?;
-        Ok(BalanceRow { is_inferred, ..row })
+        let ambiguous_date = (!row.get(earlier_date_index).is_empty())
+            .then(|| read_date(row, earlier_date_index, EARLIER_DATE_COLUMN, &mut dates))
+            .transpose()?;
+        let row = parse_row(row, indices, &mut amounts, &mut dates)?;
+        Ok(BalanceRow { is_inferred, ambiguous_date, ..row })
     })? {
         add_row(row)?;
     }
     Ok(ignored_columns.into_iter().map(|(_, column)| column).collect())
 }
 
+fn read_date(
+    row: Row,
+    index: usize,
+    field: &'static str,
+    dates: &mut DateReader,
+) -> Result<SettlementDate, InputError> {
+    (dates.read_cell(row.get(index), row.may_be_truncated(index)))
+        .and_then(|text| text.parse().map_err(InputError::new))
+        .map_err(|error| error.with_field(field))
+}
+
 fn parse_row(
-    line: u64,
-    cells: [&str; 5],
+    row: Row,
+    indices: [usize; 5],
     amounts: &mut AmountReader,
     dates: &mut DateReader,
 ) -> Result<BalanceRow, InputError> {
+    let (line, cells) = (row.line, indices.map(|index| row.get(index)));
     if let Some((field, _)) = BALANCE_COLUMNS.iter().zip(cells).find(|(_, cell)| cell.is_empty()) {
         return Err(InputError::new(PaymentFault::Empty).with_field(field));
     }
-    let [member, code, date, opening, closing] = cells;
+    let [member, code, _, opening, closing] = cells;
     let currency = parse_currency_cell(code)?;
-    let date = (dates.read_cell(date))
-        .and_then(|text| text.parse().map_err(InputError::new))
-        .map_err(|error| error.with_field("settlement_date"))?;
+    let date = read_date(row, indices[2], "settlement_date", dates)?;
     let mut parse_cell = |cell| {
         parse_balance(&amounts.read_signed_cell(line, cell, currency)?, currency)
             .map_err(InputError::new)

@@ -134,7 +134,7 @@ impl<'a> CsvPayments<'a> {
                 "" => self.converter.list_former_records(row, &record),
                 _ => parse_former_fields(cell, &record)?,
             };
-            Ok(((row.line, record), PaymentOrigin { former_records }))
+            Ok(((row.line, record), PaymentOrigin { former_records, number_offset: None }))
         })
     }
 }
@@ -196,6 +196,7 @@ impl RowConverter {
         self.check_cells(row, &cells)?;
         let [payment_id, member, counterparty, debtor, creditor, amount, code, date, optional @ ..] =
             cells;
+        let [.., date_index, _, _, _, _] = self.indices;
         let [debtor_name, creditor_name, debtor_agent, creditor_agent] =
             optional.map(|cell| (!cell.is_empty()).then(|| cell.to_owned()));
         let currency = parse_currency_cell(code)?;
@@ -209,7 +210,7 @@ impl RowConverter {
             amount: (self.amounts.read_cell(row.line, amount, currency))
                 .map_err(|error| error.with_field("amount"))?,
             currency: code.to_ascii_uppercase(),
-            settlement_date: (self.dates.read_cell(date))
+            settlement_date: (self.dates.read_cell(date, row.may_be_truncated(date_index)))
                 .map_err(|error| error.with_field("settlement_date"))?,
             debtor_name,
             creditor_name,

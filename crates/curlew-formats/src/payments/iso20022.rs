@@ -10,6 +10,7 @@ mod uetr_ids;
 use std::collections::VecDeque;
 
 use curlew_rules::{Currency, PaymentRecord, parse_amount};
+pub use ids::IdSeries;
 use ids::{PaymentIds, TransactionIds};
 use members::MemberResolver;
 use returns::ReturnIds;
@@ -171,6 +172,7 @@ impl<'a> IsoPayments<'a> {
                 .identify_record(&transaction, extended.as_ref().unwrap_or(&record))
                 .or(extended)
             {
+                origin.number_offset.take_if(|_| current.payment_id != record.payment_id);
                 origin.former_records.insert(0, std::mem::replace(&mut record, current));
             }
             record.other_address_lines =
@@ -239,7 +241,8 @@ impl<'a> IsoPayments<'a> {
         let former_roots = second_roots.filter(|_| self.was_read_as_utf8);
         let former_roots = former_roots.unwrap_or([header, transaction]);
         let ids = ids.map(|it| it.derive_id(transaction, former_roots)).transpose()?;
-        let TransactionIds { payment_id, former_id, references } = ids.unwrap_or_default();
+        let TransactionIds { payment_id, former_id, references, number_offset } =
+            ids.unwrap_or_default();
         let (mut parties, mut former_parties) = parties::collect_parties(header, transaction);
         if let Some([header, transaction]) = second_roots {
             let (second_parties, second_former_parties) =
@@ -266,7 +269,7 @@ impl<'a> IsoPayments<'a> {
         }
         Ok((
             PaymentRecord { message_references: references, ..record },
-            PaymentOrigin { former_records },
+            PaymentOrigin { former_records, number_offset },
         ))
     }
 }

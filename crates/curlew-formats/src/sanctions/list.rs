@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use curlew_rules::{KeyBasis, ListedKey, SanctionsMatch, ScreeningKey, derive_party_keys};
+use curlew_rules::{
+    ExemptionList, KeyBasis, ListedKey, SanctionsMatch, ScreeningKey, derive_party_keys,
+};
 
 use super::stated::split_known_label;
 
@@ -180,8 +182,9 @@ impl SanctionsList {
         &self.coverage
     }
 
-    /// Removes `exempt_keys`, which are sorted, as a policy with these exemptions does.
-    pub fn remove_keys(&mut self, exempt_keys: &[ScreeningKey]) {
+    /// Removes the keys of `exemptions`, as a policy with them does.
+    pub fn remove_keys(&mut self, exemptions: &ExemptionList) {
+        let exempt_keys = exemptions.select_keys(|key| self.keys.binary_search(&key).is_ok());
         self.keys.retain(|key| exempt_keys.binary_search(key).is_err());
         self.index.retain(|(listed, _)| exempt_keys.binary_search(&listed.key).is_err());
     }

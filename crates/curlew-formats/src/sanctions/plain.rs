@@ -1,12 +1,11 @@
 //! Lists with one identifier or name a line.
 
-use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, PaymentFault, ScreeningKey, expand_exemption,
-    find_value_fault, has_business_term, is_distinctive_name, is_incomplete_name,
-    is_rounded_number, is_screened, is_spreadsheet_error,
+    ExemptionList, MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, PaymentFault, find_value_fault,
+    has_business_term, is_distinctive_name, is_incomplete_name, is_rounded_number, is_screened,
+    is_spreadsheet_error,
 };
 use regex::Regex;
 
@@ -47,10 +46,10 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
     builder.finish(ListFormat::Plain)
 }
 
-/// Returns the sorted, distinct keys of the exemptions in `source`. An ambiguous line is read in one
+/// Returns the exemptions in `source`. An ambiguous line is read in one
 /// way only, since each further key may clear a listed party.
-pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, InputError> {
-    let mut keys = BTreeSet::new();
+pub(super) fn read_exemptions(source: Source) -> Result<ExemptionList, InputError> {
+    let mut exemptions = ExemptionList::default();
     read_lines(source, |_, text, _| {
         if text.starts_with('#') {
             return Err(InputError::new(
@@ -64,14 +63,14 @@ pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, Input
             Some(NormalizedLine::Labeled(line)) if !is_code => split_line(&line).values,
             _ => split_line(text).values,
         };
-        keys.extend(values.iter().flat_map(|value| expand_exemption(value)));
-        if keys.len() > MAX_EXEMPT_KEY_COUNT {
+        values.iter().for_each(|value| exemptions.add_value(value));
+        if exemptions.count_keys() > MAX_EXEMPT_KEY_COUNT {
             let cause = format!("the exemptions have more than {MAX_EXEMPT_KEY_COUNT} keys");
             return Err(InputError::new(cause));
         }
         Ok(())
     })?;
-    Ok(keys.into_iter().collect())
+    Ok(exemptions)
 }
 
 /// Calls `handle_entry` with the number and the text of each line that is an entry, and with the whole line if

@@ -43,11 +43,22 @@ static LINKED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)\blinked to:(?:\([^;:()]*\)|[^;:)\n])*").expect("valid pattern")
 });
 
-/// The label of a name, or the first part of a hyphenated one, at the end of a text.
+/// The label of a name or of a person's role, or the first part of a hyphenated name, at the end of a text.
 static NAME_PREFIX: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?:(?i:name|\balias|\b[af]\.?k\.?a\.?) ?[:=–—-] ?|\b(\p{Lu}\p{L}*)-)$")
+    let roles = "wife|husband|spouse|son|daughter|child|father|mother|brother|sister|relative|associate|\
+        director|chairman|president|founder|manager|beneficial owner";
+    let label = format!(r"name|\b(?:alias|{roles})|\b[af]\.?k\.?a\.?");
+    Regex::new(&format!(r"(?:(?i:{label}) ?[:=–—-] ?|\b(\p{{Lu}}\p{{L}}*)-)$"))
         .expect("valid pattern")
 });
+
+/// The words besides [`is_identifier_label`] that introduce a bank.
+const BANK_ROLES: [&str; 7] =
+    ["bank", "banks", "branch", "correspondent", "correspondents", "intermediary", "nostro"];
+
+/// A capitalized word in parentheses, which may be a given name or a town.
+static WORD_IN_PARENTHESES: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^\s*\((\p{Lu}\p{L}*)").expect("valid pattern"));
 
 /// A comma and a capitalized word, which may be a given name.
 static WORD_AFTER_COMMA: LazyLock<Regex> =
@@ -106,18 +117,22 @@ fn remove_embedded_identifiers(text: &str) -> String {
 }
 
 fn is_bank_label(word: &str) -> bool {
-    is_identifier_label(word) || word.eq_ignore_ascii_case("bank")
+    is_identifier_label(word) || BANK_ROLES.iter().any(|role| role.eq_ignore_ascii_case(word))
 }
 
 /// Whether the word between `before` and `after`, although it has the syntax of a BIC, is the family name
-/// in `FAMILY, Given`. With `has_label`, only a known given name shows that.
+/// in `FAMILY, Given` or `FAMILY (Given)`. With `has_label` or parentheses, only a known given name shows that.
 fn is_inverted_family_name(before: &str, after: &str, has_label: bool) -> bool {
     let previous_word = before.rsplit(|it: char| !it.is_alphabetic()).find(|it| !it.is_empty());
-    !previous_word.is_some_and(is_bank_label)
-        && WORD_AFTER_COMMA.captures(after).is_some_and(|word| {
+    let has_given_name = |pattern: &Regex, needs_known_name: bool| {
+        pattern.captures(after).is_some_and(|word| {
             get_institution_bic(&word[1]).is_none()
-                && (!has_label || parse_given_names(&word[1]).is_some())
+                && (!needs_known_name || parse_given_names(&word[1]).is_some())
         })
+    };
+    !previous_word.is_some_and(is_bank_label)
+        && (has_given_name(&WORD_AFTER_COMMA, has_label)
+            || has_given_name(&WORD_IN_PARENTHESES, true))
 }
 
 /// Returns the BICs in `text`. A BIC has no check digits, so one of letters alone must differ from a word

@@ -46,7 +46,22 @@ impl DateReader {
         }
     }
 
-    pub(crate) fn read_cell(&mut self, cell: &str) -> Result<String, InputError> {
+    /// If `cell` `may_be_truncated`, it must not be the start of another date.
+    pub(crate) fn read_cell(
+        &mut self,
+        cell: &str,
+        may_be_truncated: bool,
+    ) -> Result<String, InputError> {
+        if may_be_truncated
+            && is_date(cell)
+            && is_date(&format!("{cell}0"))
+            && remove_time(cell) == cell
+        {
+            return Err(InputError::new(
+                "the file ends within a date that may lack the second digit of its day; if the file is \
+                 complete, write the day with 2 digits",
+            ));
+        }
         if let Some((cached_cell, text)) = &self.cache
             && cached_cell == cell
         {

@@ -26,6 +26,8 @@ pub(crate) struct Row<'a> {
     pub(crate) line: u64,
     /// Whether a quoted cell contains a line break.
     pub(crate) is_multiline: bool,
+    /// Whether the input ends within the last cell, without a line break.
+    is_unterminated: bool,
     /// The unquoted cells, each followed by one ASCII byte.
     text: &'a str,
     cell_ends: &'a [usize],
@@ -53,6 +55,11 @@ impl<'a> Row<'a> {
 
     pub(crate) fn get(self, index: usize) -> &'a str {
         self.get_untrimmed(index).trim()
+    }
+
+    /// Whether a truncation of the file may have removed the end of cell `index`.
+    pub(crate) fn may_be_truncated(self, index: usize) -> bool {
+        self.is_unterminated && index.checked_add(1) == Some(self.cell_count())
     }
 
     /// Whether a space follows the separator before cell `index`.
@@ -86,6 +93,7 @@ pub(crate) struct RowReader<R> {
     marked_prefix: String,
     lines: LineCounter,
     has_end_mark: bool,
+    is_unterminated: bool,
 }
 
 impl<R: BufRead> RowReader<R> {
@@ -102,6 +110,7 @@ impl<R: BufRead> RowReader<R> {
             marked_prefix: String::new(),
             lines: LineCounter::default(),
             has_end_mark: false,
+            is_unterminated: false,
         }
     }
 
@@ -142,6 +151,7 @@ impl<R: BufRead> RowReader<R> {
             return Ok(Some(Row {
                 line,
                 is_multiline,
+                is_unterminated: self.is_unterminated,
                 text,
                 cell_ends: &self.cell_ends,
                 indented_indices: &self.indented_indices,
@@ -203,6 +213,7 @@ impl<R: BufRead> RowReader<R> {
             let input = self.input.fill_buf()?;
             // A line break ends the last row unless a quote is open.
             let is_at_end = input.is_empty();
+            self.is_unterminated = is_at_end;
             let input = if is_at_end { b"\n" } else { input };
             let (result, read_count, written_count) = self.parser.read_field(input, output);
             length += written_count;

@@ -185,6 +185,18 @@ fn name_of_a_related_party_is_no_bic() {
         ("Family name: KARIMOVA. A.k.a.: ANTONOVA", "", "Maria Karimova|Olga Antonova"),
         ("Son of Ivo AL-TAJIDEEN. Bank code-DEUTDEBE", "DEUTDEBE", "Tajideen Bello"),
         ("Director: KARIMOVA, Gulnara.", "", "Maria Karimova"),
+        ("Wife: KARIMOVA (Gulnara)", "", "Maria Karimova"),
+        (
+            "Beneficial owner - KARIMOVA. Contact: ANTONOVA (Irina)",
+            "",
+            "Maria Karimova|Olga Antonova",
+        ),
+        ("Correspondent: DEUTDEBE, Berlin", "DEUTDEBE", ""),
+        (
+            "Intermediary: DEUTDEBE (Berlin). Nostro account: DEUTDEHA, Hamburg",
+            "DEUTDEBE|DEUTDEHA",
+            "",
+        ),
         ("SWIFT XPLVRUMM; owner - ANTONOVA, Irina", "XPLVRUMM", "Olga Antonova"),
         ("Correspondent: XPLVRUMM, Moscow. Bank code: DEUTDEBE, Berlin", "XPLVRUMM|DEUTDEBE", ""),
     ] {
@@ -267,9 +279,22 @@ fn known_issue_serial_number_with_the_syntax_of_a_bic_matches_no_other() {
 
 /// Accounts have only the key of their bank code and country, which both BICs have.
 #[test]
-#[should_panic(expected = "GB74XBLK60161331926819")]
-fn known_issue_exemption_of_another_location_clears_no_account_of_a_listed_bank() {
+fn exemption_of_another_location_clears_no_account_of_a_listed_bank() {
+    const ACCOUNT: &str = "GB74XBLK60161331926819";
+    for (listed, exempt, is_cleared) in [
+        ("XBLKGB2L", "XBLKGB3M", false),
+        ("XBLKGB2LKST", "BIC: xblk gb 3m", false),
+        ("XBLKGB2L\nXBLKGB3M", "XBLKGB3MXXX", false),
+        ("XBLKGB2L\nXBLKGB3M", "XBLKGB3M\nXBLKGB2L", true),
+        ("XBLKGB2L", "XBLKGB2L", true),
+    ] {
+        let mut list = read_list(listed).unwrap();
+        list.remove_keys(&read_exemptions(write_file(exempt)).unwrap());
+        assert_eq!(list.find_entry(ACCOUNT).is_none(), is_cleared, "{listed} without {exempt}");
+    }
+    // The exemption precedes the listing.
+    let keys = read_exemptions(write_file("XBLKGB3M")).unwrap().select_keys(|_| false);
     let mut list = read_list("XBLKGB2L").unwrap();
-    list.remove_keys(&read_exemptions(write_file("XBLKGB3M")).unwrap());
-    assert_matches(&list, "GB74XBLK60161331926819", "");
+    list.remove_keys(&keys.into_iter().collect());
+    assert_matches(&list, ACCOUNT, "");
 }

@@ -181,11 +181,11 @@ fn default_class_holds_a_cross_border_payment_with_address_lines() {
     assert!((13..=SizeClass::DEFAULT.key_count()).contains(&key_count), "{key_count}");
 }
 
-/// The lines are no part of the content, because release 0.4.0 must find the same content in the message.
 #[test]
-#[should_panic(expected = "the content is equal")]
-fn known_issue_message_with_another_number_in_an_address_line_is_a_conflict() {
-    let [first, second] = ["Quay 1", "INN 7707083893"]
-        .map(|line| read_message(&[line]).validate().unwrap().screening_keys.party_digest());
-    assert_ne!(first, second, "the content is equal");
+fn other_address_lines_have_a_digest_from_member_version_5_on() {
+    let read_keys = |lines: &[&str]| read_message(lines).validate().unwrap().screening_keys;
+    let keys = read_keys(&["Quay 1", "INN 7707083893"]);
+    assert_eq!(keys.line_digest(), read_keys(&["inn7707083893", "QUAY, 1"]).line_digest());
+    assert_ne!(keys.line_digest(), read_keys(&["Quay 1", "INN 7707083894"]).line_digest());
+    assert_eq!(keys.to_earlier_encoding(KeyEncoding::V4).line_digest(), None);
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use curlew_api::{
     PaymentRecord, PaymentState, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
-use curlew_rules::{KeyEncoding, MemberId, PaymentError, PaymentFault, Policy, SanctionsMatch};
+use curlew_rules::{
+    KeyEncoding, MemberId, Outcome, PaymentError, PaymentFault, Policy, SanctionsMatch,
+};
 
 use crate::body::PaymentBody;
 use crate::compat::{Resolution, restore_items};
@@ -61,6 +63,8 @@ struct ValidatedItems {
     payments: Vec<NewPayment>,
     rejections: Rejections,
     matches: BTreeMap<usize, SanctionsMatch>,
+    /// The indices of the items whose only listed parties are in `other_address_lines`.
+    line_match_indices: Vec<usize>,
     /// The index in the request of each of `payments`.
     indices: Vec<usize>,
     /// See [`Resolution::marked_indices`].
@@ -105,6 +109,8 @@ async fn admit_by_present_view<B: GatewayBackend>(
     query: SubmitQuery,
     is_streamed: bool,
 ) -> Result<Admission, ApiError> {
+    // A policy that is read after the encoding is no older than it.
+    let screens_lines = gateway.backend.get_key_encoding() >= KeyEncoding::V5;
     let readiness = gateway.backend.get_policy();
     let (policy_version, policy) = readiness.clone().ok().unzip();
     let items = prepare_items(gateway, body, policy, query, is_streamed).await;
@@ -112,6 +118,7 @@ async fn admit_by_present_view<B: GatewayBackend>(
         mut payments,
         mut rejections,
         matches,
+        line_match_indices,
         indices,
         marked_indices,
         payment_ids,
@@ -138,6 +145,15 @@ async fn admit_by_present_view<B: GatewayBackend>(
         _ => (index, RefusalReason::InvalidPayment),
     }));
     submission.marked_indices.extend(marked_indices);
+    // The tags do not show an added address line, but the policy that lists it has passed the payment without it.
+    for index in line_match_indices.into_iter().filter(|_| screens_lines) {
+        let state = &mut submission.states[index];
+        if state.get_policy_version() == policy_version
+            && matches!(state.get_outcome(), Some(Outcome::WellFormed { sanctions: true, .. }))
+        {
+            *state = PaymentState::Refused(RefusalReason::PaymentConflict);
+        }
+    }
     for (index, state) in submission.states.iter().enumerate() {
         let error = match state.get_refusal_reason() {
             _ if rejections.contains_key(&index) => None,
@@ -211,7 +227,13 @@ async fn prepare_items<B: GatewayBackend>(
             let new = validate_payment(&gateway.config, policy, encoding, &record)?;
             let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
             let class = failed_policy.and_then(|policy| record.classify_match(policy));
-            Ok((new, class))
+            let is_line_match = failed_policy.is_some_and(|policy| {
+                let (matches, is_line) = (record.list_matches(policy), |field: &str| {
+                    field.starts_with("other_address_lines")
+                });
+                !matches.is_empty() && matches.iter().all(|(field, _)| is_line(field))
+            });
+            Ok((new, class, is_line_match))
         };
         (payment_id, item.map_err(|it| it.error).and_then(validate_transaction))
     };
@@ -224,7 +246,8 @@ async fn prepare_items<B: GatewayBackend>(
     for (index, (payment_id, result)) in results.into_iter().enumerate() {
         items.payment_ids.extend(payment_id);
         match result {
-            Ok((payment, class)) => {
+            Ok((payment, class, is_line_match)) => {
+                items.line_match_indices.extend(is_line_match.then_some(index));
                 items.matches.extend(class.map(|class| (index, class)));
                 items.indices.push(index);
                 items.payments.push(payment);

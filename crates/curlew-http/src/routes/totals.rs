@@ -41,12 +41,12 @@ pub(crate) async fn get_day_totals<B: GatewayBackend>(
 /// Get the member's exposure and headroom on an open day
 ///
 /// What the member has sent to each other member as of the latest checkpoint, or the one before it while the gateway
-/// fetches the latest, with the daily limits in force. The gateway answers from memory, so no other party learns of the request.
+/// fetches the latest, with the daily limits that hold for the day. The gateway answers from memory, so no other party learns of the request.
 #[utoipa::path(get, path = "/v1/days/{date}/headroom", tag = "days",
     params(("date" = String, Path, format = Date, description = "The settlement date")),
     responses(
         (status = 200, description = "The sent totals and the headroom", body = DayHeadroom),
-        (status = 404, description = "The day is closed"),
+        (status = 404, description = "The day is closed, or outside the date window"),
     ),
 )]
 pub(crate) async fn get_day_headroom<B: GatewayBackend>(
@@ -55,8 +55,8 @@ pub(crate) async fn get_day_headroom<B: GatewayBackend>(
 ) -> Result<Json<DayHeadroom>, ApiError> {
     let Path(date) = date?;
     gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+    let (version, policy) = gateway.await_backend(gateway.backend.get_daily_policy(date)).await?;
     let totals = gateway.await_backend(gateway.backend.get_sent_totals(date)).await?;
-    let (version, policy) = gateway.backend.get_policy()?;
     let (directory, member) = (gateway.config.get_directory(), gateway.config.member);
     Ok(Json(DayHeadroom::new(&directory, member, date, &totals, version, &policy)))
 }

@@ -83,6 +83,20 @@ async fn body_that_arrives_after_the_removal_of_its_token_is_not_submitted() {
     }
 }
 
+#[tokio::test]
+async fn submission_that_is_queued_before_the_removal_of_its_token_has_an_unknown_outcome() {
+    let mut fixture = Fixture::start().await;
+    let url = fixture.get_url("/v1/payments?wait=verdict");
+    let request = build_client(&fixture, false).post(url).bearer_auth(&fixture.token);
+    let body = serde_json::to_vec(&build_payment("a")).unwrap();
+    let response =
+        tokio::spawn(request.header("content-type", "application/json").body(body).send());
+    wait_until(async || !fixture.backend.lock_state().request_lengths.is_empty()).await;
+    remove_first_token(&mut fixture);
+    fixture.reload_credentials().unwrap();
+    assert_eq!(response.await.unwrap().unwrap().status(), 503);
+}
+
 async fn is_overloaded(fixture: &Fixture) -> bool {
     fixture.send_get("/v1/genesis").await.status() == 429
 }

@@ -13,10 +13,10 @@ use curlew_http::{AdviceProof, BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
 use curlew_indexer::subjects::Subject;
 use curlew_ledger_client::PartRequest;
-use curlew_messages::IndexSet;
 use curlew_messages::certificate::advice::AdvisedTransaction;
 use curlew_messages::message::Message;
 use curlew_messages::segment::Floor;
+use curlew_messages::{IndexSet, ProtocolVersion};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -58,12 +58,18 @@ pub(super) async fn create_advices(
         wait_for_recordings(backend, batches.keys().copied().collect()).await?;
     }
     let floor = backend.read_index(Index::get_coverage).await?.get_floor();
+    // Before member version 5, no certificate shows a void within its window. A compact advice states no finality.
+    let lacks_void_events = backend.driver.get_network().member_version() < ProtocolVersion::V5;
+    let omits_certificate = |AuditedPayment { row, batch, .. }: &AuditedPayment| {
+        (is_compact || lacks_void_events && batch.needs_void_event(row.position))
+            && has_leaves(batch, floor)
+    };
     let (mut results, mut compact, mut certified) = (Vec::new(), Vec::new(), Vec::new());
     for (index, (tagged, row)) in payments.into_iter().zip(rows).enumerate() {
         match row.and_then(|row| {
             Ok(AuditedPayment { index, tagged, row, batch: batches[&row.position].clone()?.0 })
         }) {
-            Ok(payment) if is_compact && has_leaves(&payment.batch, floor) => compact.push(payment),
+            Ok(payment) if omits_certificate(&payment) => compact.push(payment),
             Ok(payment) => certified.push(payment),
             Err(error) => results.push((index, Err(error))),
         }

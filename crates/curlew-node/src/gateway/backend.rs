@@ -421,6 +421,13 @@ impl GatewayBackend for Backend {
         .await
     }
 
+    async fn get_daily_policy(
+        &self,
+        date: SettlementDate,
+    ) -> Result<(u64, Arc<Policy>), BackendError> {
+        super::totals::get_daily_policy(self, date).await
+    }
+
     async fn get_sent_totals(&self, date: SettlementDate) -> Result<SentTotals, BackendError> {
         super::totals::get_sent_totals(self, date).await
     }

@@ -1,11 +1,14 @@
 //! The member's own totals, from the gateway's memory, and its previous closing balances.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::{TotalsError, compare_with_filed_statements};
-use curlew_http::{BackendError, RecencyQuery};
+use curlew_http::{BackendError, GatewayBackend, RecencyQuery};
 use curlew_indexer::index::Index;
-use curlew_rules::{BalanceStatement, FiledComparison, MemberTotals, SentTotals, SettlementDate};
+use curlew_rules::{
+    BalanceStatement, DayStatus, FiledComparison, MemberTotals, Policy, SentTotals, SettlementDate,
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -48,6 +51,21 @@ pub(super) async fn get_totals(
                 )));
             }
         }
+    }
+}
+
+/// A date keeps the limits of its cut-off. The checkpoint that fixes its totals gives every sender a verdict under those.
+pub(super) async fn get_daily_policy(
+    backend: &Backend,
+    date: SettlementDate,
+) -> Result<(u64, Arc<Policy>), BackendError> {
+    let (status, verdicts) = backend.read_index(move |index| index.get_day(date)).await?;
+    match (status, verdicts.values().map(|it| it.policy_version).max()) {
+        (DayStatus::OutsideWindow, None) => Err(BackendError::DateOutsideWindow(date)),
+        (DayStatus::CutOff | DayStatus::TotalsFixed | DayStatus::Closing, Some(version)) => {
+            Ok((version, backend.policies.load_policy(version).await?.policy().clone()))
+        }
+        _ => backend.get_policy(),
     }
 }
 

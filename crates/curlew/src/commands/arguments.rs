@@ -277,7 +277,7 @@ impl PolicyArguments {
             limit_rows: self.limits.as_ref().map(|path| read_limits(path, members)).transpose()?,
             sanctions_keys: (!lists.is_empty())
                 .then(|| lists.iter().flat_map(SanctionsList::iter_listed_keys).collect()),
-            exempt_keys: self.exempt.as_ref().map(read_exemptions).transpose()?,
+            exemptions: self.exempt.as_ref().map(read_exemptions).transpose()?,
             minimum_size_class: self.minimum_size_class,
             max_removed_key_count: self.allow_removal,
             allows_large_removal: self.allow_large_removal,

@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::arguments::{PaymentFileArguments, TargetArguments};
 use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
 use crate::gateways::Gateways;
+use crate::message_parts::resolve_numbers;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
 use crate::reaudit_marks::{format_scope, report_marks};
@@ -70,6 +71,8 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         member.map(|id| gateways.get_client(id)).transpose()?.map(|it| it.get_member().to_owned());
     if !ids {
         file.resolve_former_ids(&gateways).await?;
+        // Without the ledger, the lookups below give the known payments, and an error for each other row.
+        _ = resolve_numbers(&file, &gateways, member).await;
     }
     let chunks = match ids {
         true => read_id_lines(&file, name.context("--ids needs --member")?)?,

@@ -137,15 +137,15 @@ fn build_submit_row<'a>(
     report: &'a PaymentReport,
     is_marked: bool,
 ) -> [Cell<'a>; SUBMIT_COLUMNS.len()] {
-    let verdicts = report.state.get_verdicts();
+    let verdicts = report.state.get_refusal_reason().is_none().then(|| report.state.get_verdicts());
     [
         member.into(),
         report.payment_id.as_str().into(),
         report.state.get_status().into(),
         report.state.get_position().into(),
-        verdicts.well_formed.into(),
-        verdicts.counterparty_limit.into(),
-        verdicts.sanctions.into(),
+        verdicts.map(|it| it.well_formed).into(),
+        verdicts.map(|it| it.counterparty_limit).into(),
+        verdicts.map(|it| it.sanctions).into(),
         report.state.get_finality().into(),
         report.sanctions_match.into(),
         report.state.get_refusal_reason().into(),

@@ -23,8 +23,8 @@ pub struct ScreenArguments {
 
 pub fn run_screen(arguments: &ScreenArguments, format: Format) -> anyhow::Result<()> {
     let mut lists = read_sanctions_lists(&arguments.sanctions)?;
-    if let Some(exempt_keys) = arguments.exempt.as_ref().map(read_exemptions).transpose()? {
-        lists.iter_mut().for_each(|list| list.remove_keys(&exempt_keys));
+    if let Some(exemptions) = arguments.exempt.as_ref().map(read_exemptions).transpose()? {
+        lists.iter_mut().for_each(|list| list.remove_keys(&exemptions));
     }
     let mut writer = RowWriter::open_stdout(format, &["query", "listed", "entry"])?;
     for query in &arguments.queries {

@@ -11,7 +11,8 @@ use curlew_client::api::{
 };
 use curlew_client::{Client, ClientError};
 use curlew_formats::{
-    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, INFERRED_COLUMN, read_balances,
+    BALANCE_COLUMNS, BalanceFile, BalanceOptions, DateRange, EARLIER_DATE_COLUMN, INFERRED_COLUMN,
+    read_balances,
 };
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use futures::future::try_join_all;
@@ -216,6 +217,20 @@ async fn print_checks(
     timeout: Duration,
     format: Format,
 ) -> anyhow::Result<()> {
+    for date in list_dates(groups.values().flat_map(|(_, records)| records)) {
+        let read_status = async || {
+            let reader = gateways.select_reader().await?;
+            Ok(reader.get_day_report(date, &DayQuery::default()).await?.status)
+        };
+        // The checks need no ledger, and report any other error of the gateway.
+        let status: anyhow::Result<_> = read_status().await;
+        if let Ok(DayStatus::Closing | DayStatus::Closed) = status {
+            print_notice!(
+                "warning: {date} is closed, so a submission refuses each of its statements that is not filed \
+                 already, with day_closed"
+            );
+        }
+    }
     let send = async |client: &Client, chunk: &[_]| client.check_statements(chunk).await;
     let checks = send_groups(gateways, groups, "check", timeout, send).await?;
     let mut writer = RowWriter::open_stdout(format, &CHECK_COLUMNS)?;
@@ -250,7 +265,7 @@ fn print_discrepancies<'a>(
         if check.differs_from_previous_closing {
             print_notice!(
                 "warning: the {currency} statement of {name} for {date} does not open with the closing balance \
-                 of its latest filed one. It fails daily_conservation, unless statements between them explain that."
+                 of its latest filed one. It fails daily_conservation, unless the payments or statements between them explain that."
             );
         }
     }
@@ -403,17 +418,26 @@ pub fn print_balances(
             true => content.statements.iter(),
             false => content.rows.iter(),
         }
-        .map(|(line, record)| (record, content.inferred_lines.contains(line))),
+        .map(|(line, record)| (*line, record, content.inferred_lines.contains(line))),
     );
     if is_combined {
-        rows.extend(content.idle_statements.iter().map(|(_, record)| (record, true)));
+        rows.extend(content.idle_statements.iter().map(|(line, record)| (*line, record, true)));
     }
-    let has_inferred_row = rows.iter().any(|&(_, is_inferred)| is_inferred);
+    let has_inferred_row = rows.iter().any(|&(.., is_inferred)| is_inferred);
     columns.extend(has_inferred_row.then_some(INFERRED_COLUMN));
+    let earlier_dates =
+        BTreeMap::from_iter(content.ambiguous_statements.iter().map(|((line, record), date)| {
+            ((*line, &record.member, &record.currency, &record.settlement_date), date.to_string())
+        }));
+    let has_earlier_date = format == Format::Csv && !earlier_dates.is_empty();
+    columns.extend(has_earlier_date.then_some(EARLIER_DATE_COLUMN));
     let mut writer = RowWriter::open_stdout(format, &columns)?;
-    for (index, (record, is_inferred)) in rows.into_iter().enumerate() {
+    for (index, (line, record, is_inferred)) in rows.into_iter().enumerate() {
         let cells = kept_cells.iter().map(|it| it.get(index).filter(|it| !it.is_empty()).into());
         let cells = cells.chain(has_inferred_row.then_some(is_inferred.into()));
+        let earlier_date =
+            earlier_dates.get(&(line, &record.member, &record.currency, &record.settlement_date));
+        let cells = cells.chain(has_earlier_date.then(|| earlier_date.map(String::as_str).into()));
         writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(cells)))?;
     }
     Ok(writer.finish()?)

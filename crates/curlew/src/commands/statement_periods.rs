@@ -128,7 +128,7 @@ pub(super) async fn check_ambiguous_statements(
         };
         if retry_request(timeout, may_include_earlier_date).await? {
             let cause = format!(
-                "Stmt: the statement's day is not certain: it disagrees with the totals of {date} and \
+                "the statement's day is not certain: it disagrees with the totals of {date} and \
                  may include {earlier_date}. Confirm its day with --date {date}, or submit the balances \
                  of each day as CSV"
             );

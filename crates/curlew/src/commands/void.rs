@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
 use crate::bulk::send_by_member;
 use crate::gateways::{Gateways, SHORT_RETRY_TIMEOUT};
+use crate::message_parts::resolve_numbers;
 use crate::output::{Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::selection::{SelectedRow, send_selectors};
@@ -115,16 +116,20 @@ async fn read_rows(
         });
         return Ok(stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(Ok).boxed_local());
     };
-    let (mut errors, mut has_former_records) = (Vec::new(), false);
+    let (mut errors, mut has_former_records, mut has_numbers) = (Vec::new(), false, false);
     while let Some(payments) = chunks.recv().await {
         for ((line, record), origin) in payments? {
             has_former_records |= !origin.former_records.is_empty();
+            has_numbers |= origin.number_offset.is_some();
             errors.extend(check_member(line, &record.member));
         }
     }
     fail_on_errors(errors)?;
     if has_former_records {
         retry_request(timeout, async || file.resolve_former_ids(gateways).await).await?;
+    }
+    if has_numbers {
+        retry_request(timeout, async || resolve_numbers(file, gateways, None).await).await?;
     }
     let mut receiver = file.read_chunks()?;
     let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));

@@ -199,8 +199,7 @@ fn inferred_weekend_replaces_no_statement_and_survives_a_conversion() {
 }
 
 #[test]
-#[should_panic(expected = "the balances of two days are filed for one")]
-fn known_issue_converted_camt053_of_two_days_is_refused_like_its_original() {
+fn converted_camt053_of_two_days_is_refused_like_its_original() {
     let cluster = TestCluster::start(1);
     let rows = [5, 6].map(|day| format!("p{day},m01,m02,D1,C1,5,EUR,2027-01-0{day}"));
     cluster.write_payments("payments.csv", &rows);

@@ -165,8 +165,7 @@ fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
 }
 
 #[test]
-#[should_panic(expected = "the headroom contradicts daily_exposure")]
-fn known_issue_headroom_of_a_cut_off_date_uses_the_limits_of_its_verdict() {
+fn headroom_of_a_cut_off_date_uses_the_limits_of_its_verdict() {
     let cluster = start_cluster("");
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,100", "b,m01,m02,C1,100"]);
     cluster.run_command("submit p.csv --wait").expect_success();
@@ -182,8 +181,7 @@ fn known_issue_headroom_of_a_cut_off_date_uses_the_limits_of_its_verdict() {
 }
 
 #[test]
-#[should_panic(expected = "the dry run accepts a statement of a closed date")]
-fn known_issue_dry_run_refuses_a_statement_of_a_closed_date() {
+fn dry_run_refuses_a_statement_of_a_closed_date() {
     let cluster = start_cluster("--statement-window 1s");
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,5"]);
     cluster.run_command("submit p.csv --wait").expect_success();
@@ -202,8 +200,7 @@ fn known_issue_dry_run_refuses_a_statement_of_a_closed_date() {
 }
 
 #[test]
-#[should_panic(expected = "a refused payment has a pending verdict")]
-fn known_issue_refused_payment_has_no_pending_verdict() {
+fn refused_payment_has_no_pending_verdict() {
     let cluster = start_cluster("");
     cluster.run_command(&format!("day cut-off {DATE}")).expect_success();
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,5"]);
@@ -214,11 +211,12 @@ fn known_issue_refused_payment_has_no_pending_verdict() {
 }
 
 #[test]
-#[should_panic(expected = "a date outside the window has headroom")]
-fn known_issue_date_outside_the_window_has_no_headroom() {
+fn date_outside_the_window_has_no_headroom() {
     let cluster = start_cluster("--date-window-ahead 1d");
     cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5,EUR,2099-01-08"]);
     assert!(cluster.run_command("submit p.csv --wait").stdout.contains("date_outside_window"));
-    let output = cluster.run_command("exposure 2099-01-08 --member m01").stdout;
+    let output = cluster
+        .run_command("exposure 2099-01-08 --member m01")
+        .expect_error(&["outside the date window"]);
     assert!(!output.contains("150.00"), "a date outside the window has headroom");
 }

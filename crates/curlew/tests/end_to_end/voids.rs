@@ -357,10 +357,10 @@ fn void_and_lookup_of_a_file_concern_only_payments_with_its_content() {
         let options = format!("--voidable --void-window 30s --gateways-per-member {gateway_count}");
         let cluster = start_cluster(&options);
         cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
-        cluster.write_file("third.xml", format_bulk_message(&[3]));
-        cluster.write_file("mixed.xml", format_bulk_message(&[3, 2]));
+        cluster.write_file("other.xml", format_bulk_message(&[4]));
+        cluster.write_file("mixed.xml", format_bulk_message(&[4, 2]));
         cluster.run_command("submit bulk.xml --wait").expect_success();
-        for command in ["void third.xml", "lookup third.xml"] {
+        for command in ["void other.xml", "lookup other.xml"] {
             assert_eq!(cluster.run_command(command).expect_error(&["other content"]), "[]\n");
         }
         cluster.run_command("void mixed.xml").expect_error(&["other content"]);
@@ -397,20 +397,22 @@ fn closed_stdout_prevents_no_void_and_is_no_success() {
 }
 
 #[test]
-#[should_panic(expected = "the payment of the file is not voided")]
-fn known_issue_void_of_a_part_of_a_bulk_message_voids_that_part() {
+fn void_of_a_part_of_a_bulk_message_voids_that_part() {
     let cluster = start_cluster("--voidable --void-window 30s");
-    cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
-    cluster.write_file("third.xml", format_bulk_message(&[3]));
+    cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3, 3, 3, 4]));
+    cluster.write_file("part.xml", format_bulk_message(&[3, 1, 3]));
     cluster.run_command("submit bulk.xml --wait").expect_success();
-    cluster.run_command("void third.xml");
-    let finalities = run_and_select(&cluster, "lookup bulk.xml", &["finality"]);
-    assert_eq!(finalities[2][0], "voided", "the payment of the file is not voided");
+    let expected = json!([["M-1/E//4"], ["M-1/E"], ["M-1/E//3"]]);
+    for command in ["lookup part.xml", "void part.xml", "void part.xml"] {
+        assert_eq!(run_and_select(&cluster, command, &["payment_id"]), expected, "{command}");
+    }
+    let rows = cluster.run_command("lookup bulk.xml").expect_rows();
+    let are_voided = Vec::from_iter(rows.iter().map(|row| row["finality"] == "voided"));
+    assert_eq!(are_voided, [true, false, true, true, false, false]);
 }
 
 #[test]
-#[should_panic(expected = "the void is confirmed, but the payment counts")]
-fn known_issue_void_of_a_part_of_a_bulk_message_confirms_no_other_id() {
+fn void_of_a_part_of_a_bulk_message_confirms_no_other_id() {
     let cluster = start_cluster("--voidable --void-window 30s");
     cluster.write_file("bulk.xml", format_bulk_message(&[1, 2, 3]));
     cluster.write_file("third.xml", format_bulk_message(&[3]));
@@ -418,7 +420,7 @@ fn known_issue_void_of_a_part_of_a_bulk_message_confirms_no_other_id() {
     let lines = Vec::from_iter(table.lines());
     cluster.write_file("third.csv", [lines[0], lines[3]].join("\n"));
     cluster.run_command("submit third.csv --wait").expect_success();
-    let is_confirmed = cluster.run_command("void third.xml").exit_code == Some(0);
-    let is_voided = run_and_select(&cluster, "lookup third.csv", &["finality"])[0][0] == "voided";
-    assert!(is_voided || !is_confirmed, "the void is confirmed, but the payment counts");
+    cluster.run_command("void third.xml").expect_success();
+    let statuses = run_and_select(&cluster, "lookup bulk.xml", &["status", "finality"]);
+    assert_eq!(statuses, json!([["unknown", null], ["unknown", null], ["accepted", "voided"]]));
 }

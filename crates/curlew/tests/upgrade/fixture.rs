@@ -61,7 +61,11 @@ fn is_compatible(actual: &Value, expected: &Value) -> bool {
         }
         (_, Value::Object(expected)) => (expected.iter())
             .filter(|(key, _)| !["accept_ms", "verdict_ms"].contains(&key.as_str()))
-            .all(|(key, expected)| is_compatible(&actual[key], expected)),
+            .all(|(key, expected)| match actual["status"] == "refused" && expected == "pending" {
+                // Earlier releases printed pending verdicts for a refused payment.
+                true => actual[key].is_null(),
+                false => is_compatible(&actual[key], expected),
+            }),
         _ => actual == expected,
     }
 }

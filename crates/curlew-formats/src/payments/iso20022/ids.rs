@@ -29,6 +29,8 @@ pub(super) struct TransactionIds {
     pub(super) former_id: Option<String>,
     /// `MsgId`, `InstrId`, `TxId` and `UETR`. Two transactions that differ in them are not one payment.
     pub(super) references: String,
+    /// See [`PaymentOrigin::number_offset`](crate::PaymentOrigin::number_offset). An id that may end with a hash has none.
+    pub(super) number_offset: Option<usize>,
 }
 
 /// The ids of one message's transactions.
@@ -84,6 +86,8 @@ impl PaymentIds {
             format_id(message_id, message_references, reference, own_references, *count);
         let references = join_references([message_id.as_str()].into_iter().chain(own_references));
         Ok(TransactionIds {
+            number_offset: (payment_id.chars().count() < MAX_PAYMENT_ID_LENGTH)
+                .then(|| format_prefix(message_id, reference).len()),
             payment_id,
             former_id: Some(former_id).filter(|id| id.chars().count() <= MAX_PAYMENT_ID_LENGTH),
             references: shorten_text(references, MAX_REFERENCES_LENGTH),
@@ -101,9 +105,7 @@ pub(super) fn format_id(
     count: u32,
 ) -> String {
     let suffix = format_suffix(count);
-    // The first `/` ends the `MsgId`, and the last `//` starts the suffix.
-    let mut payment_id =
-        format!("{}/{}", escape_separator(message_id, "/"), escape_separator(reference, "//"));
+    let mut payment_id = format_prefix(message_id, reference);
     // A `MsgId` without a serial number or a time may be a constant of the sending program.
     let may_be_constant = !message_id.contains(|digit| ('1'..='9').contains(&digit));
     if is_absent(message_id) || (may_be_constant && is_absent(reference)) {
@@ -116,6 +118,38 @@ pub(super) fn format_id(
     match payment_id == format!("{message_id}/{reference}{suffix}") {
         true => payment_id,
         false => shorten_text(payment_id, MAX_PAYMENT_ID_LENGTH),
+    }
+}
+
+/// The first `/` of an id ends the `MsgId`, and the last `//` starts the suffix.
+fn format_prefix(message_id: &str, reference: &str) -> String {
+    format!("{}/{}", escape_separator(message_id, "/"), escape_separator(reference, "//"))
+}
+
+/// The ids of the transactions of one message that differ only in their number.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IdSeries {
+    prefix: String,
+    /// The references that follow the number, with their separator.
+    references: String,
+}
+
+impl IdSeries {
+    /// Returns the series and the number of `payment_id`, which has its
+    /// [`number_offset`](crate::PaymentOrigin::number_offset).
+    pub fn parse_id(payment_id: &str, number_offset: usize) -> Option<(Self, u32)> {
+        let (prefix, suffix) = payment_id.split_at_checked(number_offset)?;
+        let suffix = if suffix.is_empty() { "1" } else { suffix.strip_prefix("//")? };
+        let (number, references) = suffix.split_at(suffix.find('/').unwrap_or(suffix.len()));
+        Some((Self { prefix: prefix.into(), references: references.into() }, number.parse().ok()?))
+    }
+
+    /// Returns the id of the transaction with `number`.
+    pub fn format_id(&self, number: u32) -> String {
+        match self.references.as_str() {
+            "" => self.prefix.clone() + &format_suffix(number),
+            references => format!("{}//{number}{references}", self.prefix),
+        }
     }
 }
 

@@ -244,6 +244,13 @@ impl GatewayBackend for TestBackend {
         })
     }
 
+    async fn get_daily_policy(
+        &self,
+        _: SettlementDate,
+    ) -> Result<(u64, Arc<Policy>), BackendError> {
+        self.get_policy()
+    }
+
     async fn get_sent_totals(
         &self,
         date: SettlementDate,

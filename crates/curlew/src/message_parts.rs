@@ -1,0 +1,175 @@
+//! Finds the ids of the transactions of a file that has only a part of their message.
+//!
+//! The transactions of a message with one `EndToEndId` and no UETR are numbered in their order, so a part
+//! of that message gives them the ids of other transactions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_client::api::{PaymentLookup, PaymentSelector, Problem, ProblemKind, RefusalReason};
+use curlew_client::{Client, ClientError};
+use curlew_formats::IdSeries;
+use curlew_rules::{MemberId, PaymentRecord};
+
+use crate::bulk::send_by_member;
+use crate::gateways::Gateways;
+use crate::payment_file::PaymentFile;
+use crate::selection::{ItemResults, SelectedRow, send_selectors};
+
+const REQUEST_ITEM_COUNT: usize = 1024;
+/// The series of a file share this many lookups of unused numbers in each round.
+const PROBE_COUNT: usize = 4096;
+/// The fewest consecutive unused numbers that end a series.
+const MIN_GAP_LENGTH: usize = 8;
+/// The most comparisons of a row with the payment of another number. Beyond it, every row keeps its id.
+const MAX_COMPARISON_COUNT: usize = 1 << 20;
+
+/// The rows of one member and series.
+struct Series {
+    member: String,
+    ids: IdSeries,
+    /// The numbers whose payments have the content of a row.
+    matched_numbers: BTreeSet<u32>,
+    /// The other rows, with their indices in the file.
+    unmatched_rows: Vec<(usize, PaymentRecord)>,
+    /// The numbers that have a payment.
+    used_numbers: Vec<u32>,
+}
+
+/// Whether `result` is that of a payment. An id that was voided without one equals any content.
+fn has_payment(result: &Result<PaymentLookup, Problem>) -> bool {
+    result.as_ref().map_or_else(Problem::is_verdict_unavailable, |lookup| {
+        lookup.result.state.get_refusal_reason() != Some(RefusalReason::Voided)
+    })
+}
+
+/// Makes later reads of `file` give each transaction of `member`, or of all members, the number whose payment has
+/// its content, unless its own has.
+pub async fn resolve_numbers(
+    file: &PaymentFile,
+    gateways: &Gateways,
+    member: Option<MemberId>,
+) -> anyhow::Result<()> {
+    let mut all_series = list_unmatched_series(file, gateways, member).await?;
+    find_used_numbers(gateways, &mut all_series).await?;
+    let count_comparisons = |it: &Series| it.unmatched_rows.len() * it.used_numbers.len();
+    if all_series.iter().map(count_comparisons).sum::<usize>() > MAX_COMPARISON_COUNT {
+        return Ok(());
+    }
+    let mut candidates = all_series.iter().enumerate().flat_map(|(series_index, series)| {
+        series.unmatched_rows.iter().flat_map(move |(row_index, record)| {
+            series.used_numbers.iter().map(move |&number| {
+                let record =
+                    PaymentRecord { payment_id: series.ids.format_id(number), ..record.clone() };
+                ((*row_index, (series_index, number)), SelectedRow::from_payment((0, record)))
+            })
+        })
+    });
+    let (mut payment_ids, mut assigned_numbers) = (BTreeMap::new(), BTreeSet::new());
+    while let chunk = Vec::from_iter(candidates.by_ref().take(REQUEST_ITEM_COUNT))
+        && !chunk.is_empty()
+    {
+        for (((row_index, number), row), result) in look_up_rows(gateways, chunk).await? {
+            // Equal rows take the equal payments in their order.
+            if has_payment(&result)
+                && !payment_ids.contains_key(&row_index)
+                && assigned_numbers.insert(number)
+            {
+                payment_ids.insert(row_index, row.selector.get_payment_id().to_owned());
+            }
+        }
+    }
+    file.replace_ids(payment_ids);
+    Ok(())
+}
+
+/// Returns the series with a row whose id has no payment with its content.
+async fn list_unmatched_series(
+    file: &PaymentFile,
+    gateways: &Gateways,
+    member: Option<MemberId>,
+) -> anyhow::Result<Vec<Series>> {
+    let (mut chunks, mut row_indices) = (file.read_chunks_with_origins()?, 0..);
+    let mut all_series = BTreeMap::new();
+    // The next read reports an error in the file, and a row of another member.
+    while let Some(Ok(payments)) = chunks.recv().await {
+        let rows =
+            payments.into_iter().zip(&mut row_indices).filter_map(|((row, origin), index)| {
+                let (ids, number) = IdSeries::parse_id(&row.1.payment_id, origin.number_offset?)?;
+                let sender = gateways.members().get_id(&row.1.member)?;
+                (member.is_none_or(|it| it == sender) && gateways.get_client(sender).is_ok())
+                    .then(|| ((index, sender, ids, number), SelectedRow::from_payment(row)))
+            });
+        for (((index, sender, ids, number), row), result) in
+            look_up_rows(gateways, rows.collect()).await?
+        {
+            let series = all_series.entry((sender, ids.clone())).or_insert_with(|| Series {
+                member: row.member,
+                ids,
+                matched_numbers: BTreeSet::new(),
+                unmatched_rows: Vec::new(),
+                used_numbers: Vec::new(),
+            });
+            match row.selector {
+                PaymentSelector::Content(record) if !has_payment(&result) => {
+                    series.unmatched_rows.push((index, *record));
+                }
+                _ => drop(series.matched_numbers.insert(number)),
+            }
+        }
+    }
+    Ok(all_series.into_values().filter(|it| !it.unmatched_rows.is_empty()).collect())
+}
+
+/// Sets the `used_numbers` of each series, without its `matched_numbers`.
+async fn find_used_numbers(gateways: &Gateways, all_series: &mut [Series]) -> anyhow::Result<()> {
+    let gap_length = (PROBE_COUNT / all_series.len().max(1)).max(MIN_GAP_LENGTH) as u32;
+    let (mut open_indices, mut first_number) = (BTreeSet::from_iter(0..all_series.len()), 1);
+    while !open_indices.is_empty() {
+        let numbers = first_number..first_number + gap_length;
+        let mut probes = (std::mem::take(&mut open_indices).into_iter())
+            .flat_map(|index| numbers.clone().map(move |number| (index, number)));
+        let create_row = |series: &Series, number| SelectedRow {
+            line: 0,
+            member: series.member.clone(),
+            selector: PaymentSelector::Id(series.ids.format_id(number)),
+        };
+        while let chunk = Vec::from_iter(probes.by_ref().take(REQUEST_ITEM_COUNT))
+            && !chunk.is_empty()
+        {
+            let rows = chunk
+                .into_iter()
+                .map(|it @ (index, number)| (it, create_row(&all_series[index], number)));
+            for (((index, number), _), result) in look_up_rows(gateways, rows.collect()).await? {
+                let series = &mut all_series[index];
+                open_indices.extend((result.is_ok() || has_payment(&result)).then_some(index));
+                if has_payment(&result) && !series.matched_numbers.contains(&number) {
+                    series.used_numbers.push(number);
+                }
+            }
+        }
+        first_number = numbers.end;
+    }
+    Ok(())
+}
+
+/// Returns the lookup of each of `rows`. It fails if the gateway cannot tell whether an id has a payment.
+async fn look_up_rows<T>(
+    gateways: &Gateways,
+    rows: Vec<(T, SelectedRow)>,
+) -> anyhow::Result<Vec<((T, SelectedRow), Result<PaymentLookup, Problem>)>> {
+    let send_rows = async |client: &Client, rows: Vec<&(T, SelectedRow)>| -> ItemResults<_> {
+        let rows = Vec::from_iter(rows.iter().map(|(_, row)| row));
+        let results =
+            send_selectors(client, &rows, async |it| client.get_selected_payments(it).await)
+                .await?;
+        let is_undecided =
+            |it: &&Problem| it.kind == ProblemKind::Unavailable && !it.is_verdict_unavailable();
+        match results.iter().filter_map(|it| it.as_ref().err()).find(is_undecided) {
+            Some(problem) => {
+                Err(ClientError::Rejected { problem: problem.clone().into(), retry_after: None })
+            }
+            None => Ok(results),
+        }
+    };
+    send_by_member(gateways, rows, |(_, row)| &row.member, send_rows).await
+}
