@@ -247,3 +247,29 @@ fn failure_says_whether_it_rests_on_a_guess_in_every_answer() {
     let results = runtime.block_on(client.submit_messages(message, query, TIMEOUT)).unwrap();
     assert_eq!(json!(results)[0]["sanctions_match"], "ambiguous");
 }
+
+#[test]
+fn message_with_another_address_line_is_a_conflict() {
+    let cluster = crate::voids::start_cluster("");
+    cluster.write_file("list.txt", "LISTED1\n7707083893\n");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    let submit_message = |uetr_digit, line: &str| {
+        let message = crate::harness::format_pacs008("M-1", uetr_digit, 5, crate::voids::DATE);
+        let address = format!("</Nm><PstlAdr><AdrLine>{line}</AdrLine></PstlAdr>");
+        cluster.write_file(
+            "p.xml",
+            message.replacen("</Nm>", &address, usize::from(!line.is_empty())),
+        );
+        cluster.run_command("submit p.xml --wait")
+    };
+    let get_position =
+        |uetr_digit, line| submit_message(uetr_digit, line).expect_rows()[0]["position"].take();
+    let position = get_position(1, "Quay Street");
+    for line in ["Mill Lane", "INN 7707083893"] {
+        submit_message(1, line).expect_error(&["other content"]);
+    }
+    // Release 0.4.0 reads the message without its line.
+    assert_eq!(["QUAY STREET", ""].map(|line| get_position(1, line)), [position.clone(), position]);
+    assert_eq!(get_position(2, ""), get_position(2, "Quay Street"));
+    submit_message(2, "INN 7707083893").expect_error(&["other content"]);
+}

@@ -97,6 +97,22 @@ fn killed_cluster_keeps_its_answers_before_and_after_the_activation() {
 }
 
 #[test]
+fn void_delays_no_advice_before_member_version_5() {
+    let (cluster, _) = start_cluster();
+    cluster.run_command("schedule set --void-window 30s").expect_success();
+    let date = curlew_devnet::workload::get_current_date().unwrap();
+    cluster
+        .write_payments("p.csv", &["a", "b"].map(|id| format!("{id},m01,m02,D1,C1,5,EUR,{date}")));
+    cluster.write_file("v.csv", "member,payment_id\nm01,a\n");
+    cluster.run_command("submit p.csv --wait").expect_success();
+    assert_eq!(cluster.run_command("void v.csv").expect_rows()[0]["finality"], "voided");
+    let advice = cluster.run_command("advice create p.csv --payment-id a").expect_json();
+    assert!(advice["certificate"].is_null(), "the advice has waited for the end of the window");
+    cluster.write_file("advice.json", advice.to_string());
+    cluster.run_command("advice verify advice.json").expect_error(&["voided"]);
+}
+
+#[test]
 fn killed_cluster_finishes_its_payments_jobs_and_days_across_the_activation() {
     let (cluster, _) = start_cluster();
     upgrade_cluster(&cluster);
