@@ -18,8 +18,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -36,8 +36,6 @@ pub(super) struct Lookups {
     is_finished: AtomicBool,
     queries: Arc<SubjectQueries>,
     download_permits: Semaphore,
-    /// Ends the pause before the next step, for which a request waits.
-    step_request: Notify,
     unimported_block_count: Gauge,
 }
 
@@ -62,7 +60,6 @@ impl Lookups {
             is_finished: AtomicBool::new(false),
             queries: SubjectQueries::new(fetch_heights),
             download_permits: Semaphore::new(MAX_DOWNLOAD_COUNT),
-            step_request: Notify::new(),
             unimported_block_count,
         })
     }
@@ -122,7 +119,6 @@ impl Backend {
             && let Some((_, unresolved)) = self.list_unresolved(subjects).await?
         {
             subjects = unresolved;
-            self.lookups.step_request.notify_waiters();
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -186,7 +182,8 @@ async fn import_step(backend: &Backend, pause: Duration) -> Result<bool, Backend
     if block_count.is_none() {
         return Ok(false);
     }
-    _ = timeout(pause, backend.lookups.step_request.notified()).await;
+    // No request ends the pause, since ledger nodes would see when an advice waits, and for how old a payment.
+    sleep(pause).await;
     while backend.index.is_buffer_full() {
         sleep(POLL_INTERVAL).await;
     }

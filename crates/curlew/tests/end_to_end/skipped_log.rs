@@ -82,9 +82,9 @@ fn gateway_with_a_skipped_log_admits_new_payments_and_recognizes_earlier_ones() 
     restart_gateway(&cluster, "m01", HELD_PAUSE_MS, false);
     known[2..].iter().for_each(assert_known);
     assert!(count_unimported_blocks(&cluster) > Some(0));
-    assert_same_advice(&create_advice(), &advice);
 
     restart_gateway(&cluster, "m01", 0, false);
+    assert_same_advice(&create_advice(), &advice);
     wait_until("the log is imported", || count_unimported_blocks(&cluster).filter(|&it| it == 0));
     known.iter().for_each(assert_known);
     assert_eq!(json!([1, 2].map(submit_balance)), json!([2, 3]));
@@ -117,6 +117,13 @@ fn gateway_with_a_skipped_log_looks_up_no_id_for_an_advice_or_a_check() {
             .run_offline(&format!("{command} --config cluster/clients/m02.toml"))
             .expect_success();
     }
+    let client = cluster.create_client("m02").with_retry_timeout(std::time::Duration::ZERO);
+    let (payment, query) = (cluster.read_payments("own.csv").remove(0), Default::default());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let results = runtime.block_on(client.create_advices(&[&payment], &query));
+    assert!(!results.is_ok_and(|it| it[0].is_ok()), "the advice has ended the import's pause");
+    assert!(!has_sent_lookup(&cluster, "m02"));
+    restart_gateway(&cluster, "m02", 0, false);
     cluster.run_command("advice create own.csv").expect_success();
     assert!(!has_sent_lookup(&cluster, "m02"));
     restart_gateway(&cluster, "m02", HELD_PAUSE_MS, true);
