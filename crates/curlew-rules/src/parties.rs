@@ -35,12 +35,16 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 /// Bounds the work for the other address lines of one payment. It counts repetitions.
 const MAX_DERIVED_CANDIDATE_COUNT: usize = 16 * MAX_CANDIDATE_COUNT;
 
+/// Screened text of this length has far fewer than [`MAX_DERIVED_CANDIDATE_COUNT`] candidates.
+const MAX_ORDINARY_TEXT_BYTES: usize = 1024;
+
 /// The distinct keys of a payment. It dereferences to the *required* keys, which every transaction of
 /// the payment carries.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct PaymentKeys {
-    /// Those that release 0.3.0 derived, then those of the identifiers within values.
-    keys: KeyArray,
+    /// Those that release 0.3.0 derived, then those of the identifiers within values. Inline, they would be three
+    /// quarters of a payment, which a gateway's event loop moves several times.
+    keys: Box<KeyArray>,
     /// The number of the latter.
     embedded_count: usize,
     /// The keys of the other possible readings of the values in [`KeyEncoding::V4`], the most likely first.
@@ -103,7 +107,7 @@ impl RankedCandidates {
 #[serde(remote = "PaymentKeys")]
 struct PaymentKeysLayout {
     #[serde(serialize_with = "serialize_key_array", deserialize_with = "deserialize_key_array")]
-    keys: KeyArray,
+    keys: Box<KeyArray>,
     embedded_count: usize,
     candidates: Vec<ScreeningKey>,
     has_overflow: bool,
@@ -121,8 +125,9 @@ fn serialize_key_array<S: Serializer>(keys: &KeyArray, sink: S) -> Result<S::Ok,
     keys[..].serialize(sink)
 }
 
-fn deserialize_key_array<'de, D: Deserializer<'de>>(source: D) -> Result<KeyArray, D::Error> {
+fn deserialize_key_array<'de, D: Deserializer<'de>>(source: D) -> Result<Box<KeyArray>, D::Error> {
     KeyArray::try_from(&Vec::deserialize(source)?[..])
+        .map(Box::new)
         .map_err(|_| serde::de::Error::custom(COUNT_OUT_OF_RANGE))
 }
 
@@ -214,7 +219,7 @@ impl PaymentKeys {
             _ => self.base_keys(),
         };
         Self {
-            keys: keys.iter().copied().collect(),
+            keys: Box::new(keys.iter().copied().collect()),
             embedded_count: 0,
             candidates: Vec::new(),
             has_overflow: encoding == KeyEncoding::V3 && self.has_base_overflow,
@@ -267,7 +272,7 @@ impl PaymentKeys {
 
 impl FromIterator<ScreeningKey> for PaymentKeys {
     fn from_iter<I: IntoIterator<Item = ScreeningKey>>(exact_keys: I) -> Self {
-        Self { keys: exact_keys.into_iter().collect(), ..Self::default() }
+        Self { keys: Box::new(exact_keys.into_iter().collect()), ..Self::default() }
     }
 }
 
@@ -286,6 +291,25 @@ impl DerefMut for PaymentKeys {
 }
 
 impl PaymentRecord {
+    /// Whether the record is so far from every limit of [`Self::derive_screening_keys`] that this succeeds.
+    pub(crate) fn has_ordinary_parties(&self) -> bool {
+        let is_named = |identifier: &str, name: Option<&str>| {
+            identifier
+                .bytes()
+                .chain(name.unwrap_or_default().bytes())
+                .any(|it| it.is_ascii_alphanumeric())
+        };
+        let other_texts = self.address_words.iter().chain(&self.other_address_lines);
+        let mut lengths = (self.iter_screened_values().map(|(.., text)| text.len()))
+            .chain(other_texts.map(String::len));
+        let byte_count =
+            lengths.try_fold(0, |sum, length| (length <= MAX_PARTY_LENGTH).then_some(sum + length));
+        byte_count.is_some_and(|count| count <= MAX_ORDINARY_TEXT_BYTES)
+            && self.iter_screened_values().count() <= GUARANTEED_PARTY_COUNT
+            && is_named(&self.debtor, self.debtor_name.as_deref())
+            && is_named(&self.creditor, self.creditor_name.as_deref())
+    }
+
     /// The order within a list does not change the result.
     pub(crate) fn derive_screening_keys(&self) -> Result<PaymentKeys, PaymentError> {
         let mut values = Vec::with_capacity(self.iter_screened_values().count());
@@ -294,10 +318,12 @@ impl PaymentRecord {
             values.push((field, text, PartyKeys::derive(text, kind)));
         }
         // If all keys did not fit, release 0.2.0 kept the 2 most general ones of each value.
-        let former = collect_former_keys(&values, usize::MAX).or_else(|_| {
-            collect_former_keys(&values, MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT)
-        })?;
-        let (mut keys, mut has_base_overflow, mut ordered_count) = (KeyArray::new(), false, 0);
+        let (former_keys, variant_count) =
+            collect_former_keys(&values, usize::MAX).or_else(|_| {
+                collect_former_keys(&values, MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT)
+            })?;
+        let (mut keys, mut has_base_overflow, mut ordered_count) =
+            (Box::new(KeyArray::new()), false, 0);
         let (mut embedded_keys, mut candidates) = (BTreeSet::new(), Vec::new());
         let mut part_candidates = Vec::new();
         for (field, text, former_keys) in &values {
@@ -321,12 +347,12 @@ impl PaymentRecord {
             if part_candidates.len() > MAX_DERIVED_CANDIDATE_COUNT {
                 return Err(PaymentError::new("other_address_lines", PaymentFault::TooManyParties));
             }
-            let line_keys = ValueKeys::derive(line, &PartyKeys::derive(line, PartyKind::Name));
+            let line_keys = ValueKeys::derive(line, &PartyKeys::derive_exact(line));
             part_candidates.extend(line_keys.into_address_candidates());
         }
         keys[ordered_count..].sort_unstable();
         let base_count = keys.len();
-        let former_keys = (former.keys != keys).then(|| former.keys.to_vec());
+        let former_keys = (former_keys != *keys).then(|| former_keys.to_vec());
         let has_room = add_distinct_keys(&mut keys, embedded_keys);
         part_candidates.extend_from_slice(&candidates);
         let latest_candidates = RankedCandidates::new(part_candidates, &keys);
@@ -343,7 +369,7 @@ impl PaymentRecord {
             candidates,
             has_overflow,
             has_base_overflow,
-            variant_count: former.variant_count,
+            variant_count,
             form: KeyForm::V5(
                 latest_candidates,
                 hash_cut_identifiers(&values),
@@ -475,12 +501,12 @@ fn hash_cut_identifiers(values: &[Value]) -> Option<Digest> {
     (!codes.is_empty()).then(|| Digest::compute("payment/cut-identifiers", codes.concat()))
 }
 
-/// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
+/// Returns the keys as release 0.2.0 derived them, and the number of variant keys. Exact keys stay in field order, so that exchanging
 /// the debtor and creditor is other content.
 fn collect_former_keys(
     values: &[Value],
     max_keys_per_value: usize,
-) -> Result<PaymentKeys, PaymentError> {
+) -> Result<(KeyArray, usize), PaymentError> {
     let (mut keys, mut variant_keys) = (KeyArray::new(), KeyArray::new());
     let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
     for &(field, _, ref party) in values {
@@ -508,7 +534,7 @@ fn collect_former_keys(
     match (has_debtor, has_creditor) {
         (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
         (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
-        _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len(), ..PaymentKeys::default() }),
+        _ => Ok((keys, variant_keys.len())),
     }
 }
 

@@ -249,6 +249,31 @@ impl PaymentRecord {
 
     /// Checks what every accepted payment satisfies, except that the members exist.
     pub fn parse_fields(&self) -> Result<ValidatedFields, PaymentError> {
+        let (amount, currency, settlement_date) = self.parse_terms()?;
+        let mut screening_keys = self.derive_screening_keys()?;
+        if let Some(original_id) = self.parse_original_id()? {
+            screening_keys.bind_original_id(original_id);
+        }
+        Ok(ValidatedFields { amount, currency, settlement_date, screening_keys })
+    }
+
+    /// Returns the error of [`Self::parse_fields`]. It derives no screening key for an ordinary payment.
+    pub fn check_fields(&self) -> Result<(), PaymentError> {
+        self.parse_terms()?;
+        if !self.has_ordinary_parties() {
+            self.derive_screening_keys()?;
+        }
+        self.parse_original_id().map(drop)
+    }
+
+    fn parse_original_id(&self) -> Result<Option<&str>, PaymentError> {
+        let id = self.original_payment_id.as_deref();
+        let result = id.map_or(Ok(()), check_payment_id);
+        result.map(|()| id).map_err(|error| PaymentError::new("original_payment_id", error.fault))
+    }
+
+    /// Checks the fields other than the parties and `original_payment_id`, and returns the amount in minor units.
+    fn parse_terms(&self) -> Result<(u64, Currency, SettlementDate), PaymentError> {
         for (field, text) in [
             ("payment_id", &self.payment_id),
             ("member", &self.member),
@@ -270,13 +295,7 @@ impl PaymentRecord {
         let settlement_date = (self.settlement_date.parse::<SettlementDate>())
             .map_err(|error| PaymentError::new("settlement_date", error))?;
         self.check_list_sizes()?;
-        let mut screening_keys = self.derive_screening_keys()?;
-        if let Some(original_id) = &self.original_payment_id {
-            check_payment_id(original_id)
-                .map_err(|error| PaymentError::new("original_payment_id", error.fault))?;
-            screening_keys.bind_original_id(original_id);
-        }
-        Ok(ValidatedFields { amount, currency, settlement_date, screening_keys })
+        Ok((amount, currency, settlement_date))
     }
 
     fn check_list_sizes(&self) -> Result<(), PaymentError> {

@@ -140,6 +140,23 @@ proptest! {
     #![proptest_config(common::build_config())]
 
     #[test]
+    fn check_of_fields_has_the_result_of_their_parsing(
+        debtor in "[-É A1]{0,2}",
+        creditor_name in prop::option::of("[-É A1]{0,2}"),
+        other_names in prop::collection::vec("[A-Z]{6}-[0-9]{3} Ltd", 0..60),
+        line in "[,;/ 1aDE]{1,600}",
+        line_count in 0..4_usize,
+        original_payment_id in prop::option::of("[ a]{0,2}"),
+    ) {
+        let (creditor, other_address_lines) = (String::new(), vec![line; line_count]);
+        let record = PaymentRecord {
+            debtor, creditor, creditor_name, other_names, other_address_lines, original_payment_id,
+            ..build_record()
+        };
+        prop_assert_eq!(record.check_fields(), record.parse_fields().map(drop));
+    }
+
+    #[test]
     fn amounts_round_trip(amount: u64, code in "JPY|EUR|KWD|CLF") {
         let currency = code.parse().unwrap();
         prop_assert_eq!(parse_amount(&format_amount(amount, currency), currency), Ok(amount));

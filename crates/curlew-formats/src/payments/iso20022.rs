@@ -178,8 +178,10 @@ impl<'a> IsoPayments<'a> {
             record.other_address_lines =
                 parties::list_other_address_lines([&transaction, header], &record);
             if payment_error.is_none() {
-                match record.parse_fields() {
-                    Ok(_) => self.buffered_payments.push_back(((transaction.line, record), origin)),
+                match record.check_fields() {
+                    Ok(()) => {
+                        self.buffered_payments.push_back(((transaction.line, record), origin))
+                    }
                     Err(error) => {
                         *payment_error =
                             Some(InputError::from_payment_error(transaction.line, error));
