@@ -157,3 +157,29 @@ In all 25 runs the auditor became ready 5.0 to 5.1 s after the disk check on its
 The check itself takes over a second because the ledger ignores the first disk report, [which has height 0](bugs/0.4.0/testers-leads.md#a-restarted-auditor-was-unready-for-11-to-27-s), and because the test's disk commits only every 300 ms.
 
 The test is unchanged, and passes with a margin of 50 ms. Before the interval changes, it should measure the 5 s with `get_local_time`, from the end of the disk check.
+
+## Few senders
+
+A slow auditor was never suspended if at most a third of the members sent payments. One member's late batches now suffice if the auditor's own heartbeats also report delays above the median host's, in 4 in a row or over a third of all.
+A member cannot make an honest auditor report those, and the limits of the suspensions are unchanged. The finding is local to each ledger node, so the protocol is too. A slow link, or a liar, still needs a third of the members.
+
+Simulated, with 3 of 12 members sending 200 payments a second, one firm killed and one throttled, and syncs of 1 ms; from the sixth second of the faults, seeds 0 to 2:
+
+| | before | after |
+| --- | --- | --- |
+| p50, ms | 220, 223, 223 | 195, 195, 195 |
+| p99, ms | 290, 290, 291 | 231, 229, 229 |
+
+The healthy network has 191 and 222. The tests are `throttled_firm_is_excluded_although_only_one_member_sends` and `one_member_cannot_frame_an_auditor_on_a_busy_host`.
+
+## The late spikes of mixed faults
+
+One run of release 0.4.0 on separate machines had a p99 of up to 1.5 s after 12 normal seconds, and I suspected that the slow firm had returned. **I could not reproduce that.** A firm that is paused by signals stayed
+excluded for the whole run: 45 s in the simulator, 48 s on local processes, and 30 s on separate machines at 20,000/s. That last run had a p99 of 307 to 365 ms between the onset and three seconds of 424 to 590, in which the
+gateway's host withheld 5 to 8% and the suspensions did not change. A firm under a CPU quota was not run. It is timely while idle, so it should still return after each doubled penalty.
+
+## What a faster substitute could gain
+
+With pauses of 5% and the parameters above, the simulated p99 is 222 ms without pauses, 303 with those of the auditors, 324 with those of the ledger nodes, and 386 with both (seed 0, 30 s).
+Two of 7 holders are paused 4.4% of the time, and 6 must store. The shorter remainder of their pauses exceeds 62 ms in 1% of all payments, by calculation. A substitute without any delay would thus gain at most
+about 20 of the auditors' 81 ms, so I built no hedging by the gateway. The rest needs an eighth holder, or a second leader.

@@ -2,7 +2,7 @@
 //! they may return.
 //!
 //! Each member's batches are evidence by themselves, since a member can make any holder of its own batches
-//! late. See journal/slow-firms.md.
+//! late. One member's suffice if the auditor's own heartbeats confirm them. See journal/slow-firms.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +26,9 @@ const MAX_SCORE: u64 = 2 * SLOW_SCORE;
 const SCORE_LIFETIME_MS: u64 = 60_000;
 /// An auditor stays slow for this long after the latest evidence.
 const FINDING_LIFETIME_MS: u64 = 2000;
+/// A heartbeat that reports a delay adds [`LATE_FACTOR`] to its host's score, and any other subtracts 1. This
+/// takes 4 such heartbeats in a row, or more than a third of all.
+const SLOW_HOST_SCORE: u64 = 8;
 
 /// A firm has a holder in every lane, so its auditors together show its lateness sooner than each alone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +47,8 @@ pub(super) struct SlowAuditors {
     expiry_times_ms: BTreeMap<AuditorId, u64>,
     /// From each auditor's latest heartbeat.
     delays: BTreeMap<AuditorId, HostDelays>,
+    /// The cumulative sums over those heartbeats that are above 0.
+    host_scores: BTreeMap<AuditorId, u64>,
     /// Those that the ledger has suspended as slow.
     suspended: BTreeSet<AuditorId>,
 }
@@ -79,9 +84,14 @@ impl SlowAuditors {
             let accusers = self.scores[&subject].iter().filter(|&(member, &score)| {
                 score >= SLOW_SCORE && now_ms < self.batch_times_ms[member] + SCORE_LIFETIME_MS
             });
-            if is_sufficient_evidence(network, accusers.count()) {
-                let is_included = |&it: &_| list_subjects(network, it).any(|it| it == subject);
-                let auditors = network.auditors().filter(is_included);
+            let accuser_count = accusers.count();
+            if accuser_count > 0 {
+                let is_sufficient = is_sufficient_evidence(network, accuser_count);
+                let auditors = network.auditors().filter(|&auditor| {
+                    list_subjects(network, auditor).any(|it| it == subject)
+                        && (is_sufficient
+                            || self.host_scores.get(&auditor) >= Some(&SLOW_HOST_SCORE))
+                });
                 self.expiry_times_ms.extend(auditors.map(|it| (it, now_ms + FINDING_LIFETIME_MS)));
             }
         }
@@ -90,13 +100,25 @@ impl SlowAuditors {
     /// A suspended auditor has no batches, so it stays slow while its host is slower than the median one.
     pub(super) fn handle_heartbeat(&mut self, now_ms: u64, auditor: AuditorId, delays: HostDelays) {
         self.delays.insert(auditor, delays);
-        if self.suspended.contains(&auditor) {
-            let mut delays_ms = Vec::from_iter(self.delays.values().map(|it| it.get_max_ms()));
-            let median_ms = *delays_ms.select_nth_unstable(self.delays.len() / 2).1;
-            if delays.get_max_ms() > median_ms + get_margin_ms(median_ms) {
+        let score = self.host_scores.remove(&auditor).unwrap_or_default();
+        if self.exceeds_median(delays) {
+            self.host_scores.insert(auditor, (score + LATE_FACTOR).min(2 * SLOW_HOST_SCORE));
+            if self.suspended.contains(&auditor) {
                 self.expiry_times_ms.insert(auditor, now_ms + FINDING_LIFETIME_MS);
             }
+        } else if score > 1 {
+            self.host_scores.insert(auditor, score - 1);
         }
+    }
+
+    fn exceeds_median(&self, delays: HostDelays) -> bool {
+        // Most heartbeats are within the least margin, and need no median.
+        if delays.get_max_ms() <= get_margin_ms(0) {
+            return false;
+        }
+        let mut delays_ms = Vec::from_iter(self.delays.values().map(|it| it.get_max_ms()));
+        let median_ms = *delays_ms.select_nth_unstable(self.delays.len() / 2).1;
+        delays.get_max_ms() > median_ms + get_margin_ms(median_ms)
     }
 
     /// Records which auditors the ledger has `suspended` as slow. They return without their scores.
@@ -107,6 +129,7 @@ impl SlowAuditors {
         self.suspended = suspended;
         self.delays
             .retain(|&auditor, _| network.is_current(curlew_messages::NodeId::Auditor(auditor)));
+        self.host_scores.retain(|auditor, _| self.delays.contains_key(auditor));
     }
 
     pub(super) fn list_auditors(&self, now_ms: u64) -> BTreeSet<AuditorId> {

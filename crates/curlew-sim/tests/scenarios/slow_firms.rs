@@ -137,6 +137,33 @@ fn throttled_firm_is_excluded_until_it_recovers() {
     assert_clean(simulation);
 }
 
+#[test]
+fn throttled_firm_is_excluded_although_only_one_member_sends() {
+    let mut simulation = start_simulation(create_config(2));
+    let nodes = simulation.list_firm_nodes(SLOW_FIRM);
+    simulation.schedule_pauses(&nodes, PausePattern::THROTTLED, 0, 8000);
+    let is_excluded = (0..8000 / 50).any(|_| {
+        submit_payment(&mut simulation, MEMBER);
+        simulation.run_until(50, |it| get_suspended(it) == [8, 9].map(AuditorId))
+    });
+    assert!(is_excluded, "{:?}", get_suspended(&simulation));
+    assert_clean(simulation);
+}
+
+#[test]
+fn one_member_cannot_frame_an_auditor_on_a_busy_host() {
+    let mut simulation = start_simulation(create_config(1));
+    let nodes = simulation.list_firm_nodes(SLOW_FIRM);
+    simulation.schedule_pauses(&nodes, PausePattern::create_busy(5, 200), 0, 10_000);
+    simulation.set_frame_delay(|sender, recipient, frame| match codec::decode(frame) {
+        Ok(Message::Deal(_)) if (sender, recipient) == (GATEWAY, NodeId::Auditor(SLOW_AUDITOR)) => {
+            100
+        }
+        _ => 0,
+    });
+    assert!(!load_until(&mut simulation, 10_000, has_exclusion));
+}
+
 /// Runs for the default `--duration` of `curlew diagnose`, and applies its criterion to the heartbeats: an auditor
 /// is slow if its mean timer delay exceeds the median auditor's by more than the margin.
 fn diagnose_slow_auditors(simulation: &mut Simulation) -> Vec<NodeId> {
