@@ -7,6 +7,9 @@ A list of 400,000 keys is 3.2 MB, and a change of one key moved all of it twice.
 1. The upload went through consensus in blocks of 1 and 2 MB, which their leaders send to 11 nodes before any payment in them is ordered. Each firm that ran `policy set` uploaded it again.
 2. All 100 followers then stopped at the same block, until each had downloaded 3.2 MB: 27 MB from each ledger node, on the connections that carry blocks and receipts.
 
+On separate machines at 20,000 payments a second, before these changes, the worst second of a run with a repair, a new list and a re-audit had a p99 of 1,409 ms. The busiest gateway then had no acceptance for half a second,
+and its payments queued for 200 ms. I infer that the list came into force in that second.
+
 ## Options
 
 | option | verdict |
@@ -30,6 +33,16 @@ keeps the delta of its latest version, and answers any other pair in full size.
 
 A local cluster of 34 followers, with 100 keys added to 400,000, one run each. The ledger nodes sent their clients 158 and 155 MB in 14 s without the delta, and 36 MB with it, nearly all of that for the payments.
 The machine was too busy for latencies.
+
+The simulator changed the same list at 200 payments a second, with links of 100 Mbit/s and 30 ms, 24 auditors and 12 members. It has no processors, so the table shows only the download.
+"Whole" is a network of protocol version 4 in the same build. Other seconds had a p99 of about 220 ms.
+
+| worst second's p99, ms | seed 0 | seed 1 | seed 2 |
+| --- | --- | --- | --- |
+| whole | 617 | 599 | 611 |
+| delta | 334 | 371 | 368 |
+
+The gains of the limit on chunks and of the skipped upload were not measured by themselves.
 
 What remains in the stall is one round trip, about 45 ms for `CompiledPolicy::new`, and a second ordering of the submissions in flight. A re-audit's holders still download the earlier policy whole, but beside the main path.
 

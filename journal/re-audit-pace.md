@@ -45,6 +45,13 @@ The row `paces_reaudits` of version 5 adds a due time, the measured load, and a 
 Liveness: the due time is at most one job's interval ahead, and the budget never falls below its earlier minimum. Only ordered transactions slow a re-audit, and never below the paced rate.
 Liars that claim an early end of the budget cannot make a job count as full, since the fourth firm's claim decides. A timed-out repair is repeated as before.
 
+## Measurements
+
+**The pace's own gain is not measured.** The development machine was too busy for latencies, and the simulator has no processors.
+
+The 11 s did not recur in one run on separate machines before this change, with the download storm [fixed](bugs/0.5.0/policy-download-storm.md) and a history of about a million payments. The seconds after the
+request of the re-audit had a p99 of 303 to 457 ms, those after the firm's return 444 to 930, and [the list's](policy-changes.md) 1,409. That run did not record the re-audit's rate. So the list may have caused more of the 11 s than the re-audit did.
+
 ## Cost
 
 Beside 12,000 payments a second or more, a re-audit is limited to 60,000 multiplications a second on each auditor. Its jobs are a tenth as large, so the ledger's 32,768 baseline ranges cover fewer positions, and the next
