@@ -17,7 +17,7 @@ fn refusal_has_its_reason_in_json_in_a_table_and_on_stderr() {
     assert_eq!(actual, [["refused", "too_few_auditors"]]);
     assert!(table.expect_success().ends_with("too_few_auditors\n"));
     assert!(csv.stderr.contains("too few auditors were reached: 1"), "{csv:?}");
-    assert!(csv.expect_success().ends_with(",refused,,pending,pending,pending,,\n"));
+    assert!(csv.expect_success().ends_with(",refused,,,,,,\n"));
 
     cluster.run_command("cluster start f01-a1 f02-a1").expect_success();
     wait_until("a further run makes an attempt that is accepted", || {
