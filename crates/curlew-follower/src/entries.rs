@@ -1,12 +1,14 @@
 //! Submits entries to the ledger nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_crypto::Signature;
 use curlew_messages::entry::Entry;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::RelaySchedule;
 use curlew_messages::{NodeId, codec};
+use curlew_timers::Backoff;
 
 use crate::sources::SOURCE_COUNT;
 use crate::{Follower, STALL_TIMEOUT_MS, Timer};
@@ -51,9 +53,17 @@ impl Follower {
     }
 }
 
+/// The first and the longest delay before a vote is relayed again. Ledger nodes keep it until it is ordered.
+const MIN_RELAY_DELAY_MS: u64 = 500;
+const MAX_RELAY_DELAY_MS: u64 = 4000;
+
 /// Submits holders' signed votes that the ledger lacks.
 #[derive(Default)]
-pub struct VoteRelay(RelaySchedule);
+pub struct VoteRelay {
+    schedule: RelaySchedule,
+    /// By the batch and the signature of each recently submitted vote, when it is due again.
+    submitted: BTreeMap<(u64, Signature), (u64, Backoff<MIN_RELAY_DELAY_MS, MAX_RELAY_DELAY_MS>)>,
+}
 
 impl VoteRelay {
     /// Submits the next of `votes` if a round is due.
@@ -64,7 +74,13 @@ impl VoteRelay {
         follower: &mut Follower,
         outbox: &mut Outbox,
     ) {
-        for signed in self.0.poll_votes(now_ms, votes) {
+        let Self { schedule, submitted } = self;
+        let get_key = |signed: &SignedVote| (signed.vote.batch, signed.signature);
+        submitted.retain(|_, (due_ms, _)| now_ms < *due_ms + MAX_RELAY_DELAY_MS);
+        let due = votes.filter(|it| submitted.get(&get_key(it)).is_none_or(|it| now_ms >= it.0));
+        for signed in schedule.poll_votes(now_ms, due) {
+            let (due_ms, backoff) = submitted.entry(get_key(signed)).or_default();
+            *due_ms = now_ms + backoff.next_delay_ms();
             follower.resubmit_entry(now_ms, &codec::encode(&Entry::from(signed.clone())), outbox);
         }
     }

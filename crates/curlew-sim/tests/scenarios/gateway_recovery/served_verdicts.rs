@@ -1,5 +1,7 @@
 //! A verdict that a gateway has served is final, also if the ledger lacked it at that time.
 
+use std::collections::BTreeSet;
+
 use curlew_api::{PaymentState, Verdicts, Wait};
 use curlew_gateway::{Request, Response};
 use curlew_history::{Event, Promise};
@@ -364,5 +366,27 @@ fn holders_that_restart_without_the_ledger_give_the_verdict() {
     restart_nodes(&mut simulation, list_auditors(0..7), DiskState::Current);
     deliver_all_frames(&mut simulation);
     assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    assert_clean(simulation);
+}
+
+/// The ledger nodes keep a relayed vote until it is ordered, so repetitions would only add to an overload.
+#[test]
+fn node_repeats_a_relayed_vote_rarely_while_the_ledger_stalls() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    drop_vote_entries(&mut simulation, true);
+    simulation.submit_payments(MEMBER, 100, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 100));
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    let frames = capture_frames(&mut simulation, true, |message| {
+        let Message::Entry(entry) = message else { return false };
+        matches!(codec::decode::<Entry>(entry).unwrap().body, EntryBody::RelayedVote(_))
+    });
+    simulation.run_for(20_000);
+    let frames = frames.take();
+    let votes = BTreeSet::from_iter(frames.iter().map(|it| (it.0, &it.2)));
+    // Each round goes to 4 ledger nodes.
+    assert!(!votes.is_empty() && frames.len() <= 4 * 10 * votes.len());
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(TIMEOUT_MS, is_recorded));
     assert_clean(simulation);
 }
