@@ -49,7 +49,7 @@ impl Findings {
 pub struct LivenessReport<F = Findings> {
     /// The node's firm.
     pub firm: FirmId,
-    /// The node's latest block. It must exceed that of the node's previous report, so a replay has no
+    /// A recent block of the node. It must exceed that of the node's previous report, so a replay has no
     /// effect.
     pub height: u64,
     /// The content.

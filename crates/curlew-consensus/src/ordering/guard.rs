@@ -30,7 +30,7 @@ use crate::peer::PeerKey;
 
 /// How long a node whose journal is behind waits for a finalization before it relies on the journal.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same while fewer peers than a quorum have answered, so that no view can end without this node.
+/// The same while fewer peers than a quorum have answered, so that the ledger probably needs this node.
 const MISSING_QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -62,7 +62,7 @@ impl Guard {
         self.reported_views.sort_unstable();
     }
 
-    /// Whether the ledger needs this node's vote, after `duration` without a finalization or a further report.
+    /// Whether the ledger needs this node's vote, after `duration` without a finalization or a report short of a quorum.
     fn is_stalled(&self, duration: Duration) -> bool {
         let has_quorum = self.reported_views.len() >= self.quorum;
         duration >= if has_quorum { STALL_TIMEOUT } else { MISSING_QUORUM_TIMEOUT }
@@ -112,7 +112,9 @@ pub async fn wait_until_safe(
                     // The peer no longer knows its views in this epoch. Its handover ends the wait.
                     Ordering::Greater => continue,
                 }
-                progress_at.1 = Instant::now();
+                if guard.reported_views.len() < guard.quorum {
+                    progress_at.1 = Instant::now();
+                }
                 status.finalization.into_iter().for_each(|encoding| apply_certificate(node, committee, encoding));
                 if !guard.is_journal_stale
                     && let Some(view) = status.requester_vote.and_then(|v| find_lost_vote(committee, journal, v))

@@ -171,10 +171,11 @@ impl HeartbeatMonitor {
         // Unless most auditors are healthy, the fault is this node's or the network's. Silent ones
         // still leave the draw if the healthy ones can form a committee.
         // The backlog of an auditor that has returned is no sign of either.
-        let is_suspect = |(auditor, condition): &(&AuditorId, &Condition)| {
-            **condition > Condition::Lagging || !self.auditors[usize::from(auditor.0)].is_recovering
+        let is_suspect = |auditor: &&AuditorId| {
+            let progress = &self.auditors[usize::from(auditor.0)];
+            !progress.is_recovering || now_ms >= progress.heartbeat_ms + timeout_ms
         };
-        if 2 * conditions.iter().filter(is_suspect).count() >= network.auditors().count() {
+        if 2 * conditions.keys().filter(is_suspect).count() >= network.auditors().count() {
             let healthy = network.auditors().filter(|auditor| !conditions.contains_key(auditor));
             let firm_count = BTreeSet::from_iter(healthy.map(|id| network.get_firm(id))).len();
             conditions.retain(|&auditor, &mut condition| {

@@ -168,3 +168,35 @@ fn half_of_the_auditors_leave_the_draw_if_they_are_down_and_seven_firms_remain()
         assert_eq!(count_accepted(&simulation), 20);
     }
 }
+
+/// The ledger stalls when the cut-off firms change, and its next block orders every payment that has waited.
+#[test]
+fn first_block_after_a_stall_leaves_out_the_firms_that_failed_during_it() {
+    let mut simulation =
+        start_simulation(Config { auditor_counts: vec![3; 12], ..Config::new(0, 12) });
+    let isolation = simulation.begin_fault(Fault::Isolation(list_auditors(0..9)));
+    simulation.run_for(5000);
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    simulation.end_fault(isolation);
+    simulation.run_for(500);
+    simulation.begin_fault(Fault::Isolation(list_auditors(9..18)));
+    simulation.run_for(1000);
+    let block_count = simulation.blocks().len();
+    simulation.end_fault(stall);
+    assert!(simulation.run_until(2000, |simulation| simulation.blocks().len() > block_count));
+    assert_eq!(get_suspended(&simulation), Vec::from_iter((9..18).map(AuditorId)));
+}
+
+#[test]
+fn failed_firms_leave_the_draw_while_three_others_catch_up() {
+    let mut simulation =
+        start_simulation(Config { auditor_counts: vec![3; 12], ..Config::new(0, 12) });
+    let silence = simulation.begin_fault(Fault::Isolation(list_auditors(0..9)));
+    simulation.run_for(5000);
+    simulation.set_frame_filter(|_, recipient, _| !list_auditors(0..9).contains(&recipient));
+    simulation.end_fault(silence);
+    simulation.begin_fault(Fault::Isolation(list_auditors(9..18)));
+    let is_suspended =
+        |it: &Simulation| (9..18).all(|id| get_suspended(it).contains(&AuditorId(id)));
+    assert!(simulation.run_until(1000, is_suspended));
+}
