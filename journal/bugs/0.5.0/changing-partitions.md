@@ -32,6 +32,22 @@ The fixes were not measured singly; the table above has the time that each wait 
 
 The slowest verdicts are those of batches that wait for the seals of the returning nodes, which first execute their backlog.
 
+On 21 machines at 20,000 payments a second and 30 ms, one run each:
+
+| case | longest gap, s | p99; slowest verdict, s | payments a second |
+| --- | --- | --- | --- |
+| changes every 8 s, before | 5.9 | 22.1; 23.7, and 74,364 had none when the run ended | 12,057 |
+| after | 0.5, 0.9 and 2.1 at the three changes | 4.0; 5.3 | 19,796 |
+| a firm resumes after a pause while 3 others are killed, after | 2.1 | 3.8; 4.8 | 20,021 |
+| all nodes are killed and started 2 s later, after | 3.8 | 6.2; 8.2 | 20,138 |
+
+A returning node had the latest finalized block after 0.2 to 0.4 s. It then spent 0.15 to 0.35 s asking for snapshots, 0.4 to 1 s downloading about 100 blocks, and 0.8 to 2 s executing them. Payments that were in flight wait for that.
+
+## Still open: a failed view after the return
+
+Both gaps of 2.1 s include a view of an honest leader that was nullified after 1.05 s. Its proposal referred to the entries that had waited, which the returning nodes lacked. They had them after up to 0.33 and 0.55 s,
+and time out after 0.35 s. The other nodes knew the block's size and had tripled their timeouts. A node that is behind probably needs longer timeouts in such a view.
+
 ## Still open: changes every 2 s
 
 With a change every 3.6 s the longest gap was 1.3 s (1 run). With one every 1.9 s, the longest gaps were 2.2 to 3.4 s and payments waited 10 to 18 s (3 runs at a load average of 150 to 300). The connections outlast such a partition, and
@@ -44,7 +60,7 @@ Capping the retransmission timeout at 1 s, with `net.ipv4.tcp_rto_max_ms`, gave 
 - I built a rule that expires a batch whose substitutes are all unreachable, to end waits of 3 s. Its test passed without it: a lane has an auditor of every firm, suspended or not, so 3 failures always leave a substitute.
 - If only the lesser key dialed, no handshakes would collide. A node whose address has changed would then reach only half of its peers.
 - A lagging witness could seal the batches that it has never seen without catching up. That changes what a seal rests on, and was not built.
-- A review by a model found that a liar could slow a catch-up with short replies just before each hedge, and could delay a restarted node's vote with late reports.
+- A review by a model found that a liar could delay a restarted node's vote with late reports, which is fixed. It also found that a liar can slow a catch-up with short replies just before each hedge.
 
 ## Cost
 
