@@ -13,6 +13,7 @@ mod overview;
 mod payment;
 mod problem;
 mod reaudit;
+mod response_barrier;
 mod rule_verdicts;
 mod statement;
 mod totals;
@@ -55,6 +56,7 @@ pub use reaudit::{
     LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,
 };
+pub use response_barrier::ResponseBarrier;
 pub use rule_verdicts::{Verdict, Verdicts};
 pub use statement::{Revision, StatementQuery, StatementResult};
 pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};

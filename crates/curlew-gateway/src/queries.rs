@@ -23,6 +23,11 @@ use crate::{
 };
 
 impl Gateway {
+    /// The index, without the changes that are not written.
+    pub fn index(&self) -> &curlew_indexer::index::Index {
+        self.ledger.index_writer.index()
+    }
+
     /// Returns the policy in force, or why the gateway takes no payment from a client.
     pub fn check_readiness(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
         let policy = self.ledger.check_admission(now_ms)?;

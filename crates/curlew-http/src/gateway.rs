@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use curlew_api::ProblemKind;
+use curlew_api::{ProblemKind, ResponseBarrier};
+use futures::StreamExt;
 use http_body_util::BodyExt;
 
 use crate::body::BodyReader;
@@ -32,7 +33,7 @@ const READING_PATHS: [&str; 4] =
 ///
 /// `/metrics` needs an API token, and serves the result of `encode_metrics`, as in
 /// [`serve_monitoring`](crate::serve_monitoring).
-pub async fn serve<B: GatewayBackend>(
+pub async fn serve<B: GatewayBackend + ResponseBarrier>(
     config: ApiConfig,
     backend: Arc<B>,
     metrics: HttpMetrics,
@@ -118,7 +119,7 @@ impl<B> Gateway<B> {
     }
 }
 
-async fn admit_request<B: GatewayBackend>(
+async fn admit_request<B: GatewayBackend + ResponseBarrier>(
     State((gateway, token_kind)): State<(Arc<Gateway<B>>, TokenKind)>,
     request: Request,
     next: Next,
@@ -152,7 +153,7 @@ async fn admit_request<B: GatewayBackend>(
         }))
     });
     let respond = async {
-        let response = next.run(request).await;
+        let response = delay_response(&gateway.backend, next.run(request).await).await;
         if has_effect {
             return response;
         }
@@ -160,4 +161,24 @@ async fn admit_request<B: GatewayBackend>(
     };
     let may_have_taken_effect = || has_effect && unread_body.strong_count() == 0;
     Ok(attach_permit(revocation.guard_response(respond, may_have_taken_effect).await?, permit))
+}
+
+/// Delays `response`, or each chunk of a streamed one, by [`ResponseBarrier::wait_for_write_log`].
+async fn delay_response<B: GatewayBackend + ResponseBarrier>(
+    backend: &Arc<B>,
+    response: Response,
+) -> Response {
+    if response.body().size_hint().exact().is_some() {
+        backend.wait_for_write_log().await;
+        return response;
+    }
+    let backend = backend.clone();
+    let delay_chunk = move |chunk| {
+        let backend = backend.clone();
+        async move {
+            backend.wait_for_write_log().await;
+            chunk
+        }
+    };
+    response.map(|body| Body::from_stream(body.into_data_stream().then(delay_chunk)))
 }

@@ -98,6 +98,15 @@ pub trait KeyValueStore: Send + Sync {
         0
     }
 
+    /// Starts to make every earlier write survive a kill of the process. Returns how long to wait for `_callback`,
+    /// which follows that, or `None` if the caller need not wait.
+    fn request_log_write(
+        &self,
+        _callback: Box<dyn FnOnce() + Send>,
+    ) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Returns a number that increases with each completed flush.
     fn get_durable_version(&self) -> u64 {
         0
@@ -390,6 +399,14 @@ impl Index {
     /// [`Self::get_durable_version`] from which they are durable.
     pub fn request_flush(&self) -> u64 {
         self.0.request_flush()
+    }
+
+    /// See [`KeyValueStore::request_log_write`].
+    pub fn request_log_write(
+        &self,
+        callback: Box<dyn FnOnce() + Send>,
+    ) -> Option<std::time::Duration> {
+        self.0.request_log_write(callback)
     }
 
     /// Returns a number that increases with each completed flush.

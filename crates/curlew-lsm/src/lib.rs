@@ -25,6 +25,7 @@ mod store;
 mod write_log;
 mod writer;
 
+pub use self::appender::WriteCallback;
 pub use self::error::is_corruption;
 pub use self::store::{MergeFilter, RowPredicate, Store};
 

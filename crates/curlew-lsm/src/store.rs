@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_disk::ignore_missing;
 use parking_lot::{Condvar, Mutex};
 use quick_cache::OptionsBuilder;
 use quick_cache::sync::Cache;
@@ -21,7 +22,7 @@ use crate::merge::merge_entries;
 use crate::page::Pointer;
 use crate::recovery::{DirectoryLock, lock_directory, recover_runs};
 use crate::run::{Cursor, PageCache, PageWeighter, Run};
-use crate::write_log::WriteLog;
+use crate::write_log::{WriteLog, create_log_file};
 use crate::writer::write_run;
 
 const PAGE_CACHE_BYTES: u64 = 64 << 20;
@@ -225,8 +226,7 @@ impl Store {
         })
     }
 
-    /// Atomically inserts `rows` of a table, a key and a value. It performs no I/O, and its wait for the
-    /// [log](Self::open_write_log) is bounded.
+    /// Atomically inserts `rows` of a table, a key and a value. It performs no I/O.
     pub fn write(&self, rows: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
         let (rows, mut write_log) = (Vec::from_iter(rows), self.write_log.lock());
         if let Some(log) = write_log.as_mut().filter(|_| !rows.is_empty()) {
@@ -272,12 +272,11 @@ impl Store {
         if self.state.lock().buffer.is_empty() {
             return Ok(());
         }
-        let seed = self.write_log.lock().as_ref().map(WriteLog::seed);
-        let create_log = |seed| WriteLog::create(&self.directories[0], seed, start.flush_count + 1);
-        let next_log = seed.map(create_log).transpose()?;
+        let (has_log, number) = (self.write_log.lock().is_some(), start.flush_count + 1);
+        let output = has_log.then(|| create_log_file(&self.directories[0], number)).transpose()?;
         let mut write_log = self.write_log.lock();
-        let mut flushed_log = std::mem::replace(&mut *write_log, next_log);
-        flushed_log.iter_mut().for_each(|log| log.append_rows(&[]));
+        let flushed_log_path =
+            write_log.as_mut().zip(output).map(|(log, output)| log.start_next_log(output, number));
         let mut state = self.state.lock();
         let buffer = std::mem::take(&mut state.buffer);
         state.flushed_bytes = state.count_written_bytes();
@@ -292,7 +291,9 @@ impl Store {
         state.flushing.clear();
         self.state_changed.notify_one();
         drop(state);
-        flushed_log.map_or(Ok(()), WriteLog::remove_file)
+        flushed_log_path.map_or(Ok(()), |path| {
+            ignore_missing(std::fs::remove_file(&path)).map(drop).map_err(add_path(&path))
+        })
     }
 
     /// Returns the value of `key` in `runs`, given that it was `known_value` at `known_flush_count`.

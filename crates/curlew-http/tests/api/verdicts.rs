@@ -29,6 +29,34 @@ async fn read_transactions(events: &mut Events, count: usize) -> Vec<(u64, Optio
     rows
 }
 
+/// Returns the output of `read`, which must not finish before the backend's write log does.
+async fn read_after_write_log<T>(fixture: &Fixture, read: impl Future<Output = T>) -> T {
+    let (is_log_blocked, mut read) = (&fixture.backend.is_log_blocked, std::pin::pin!(read));
+    is_log_blocked.send_replace(true);
+    fixture.backend.add_transaction(MemberId(0), Some(Outcome::PASS));
+    let wait_until_blocked = async {
+        while is_log_blocked.receiver_count() == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = &mut read => panic!("the answer has preceded the write log"),
+        () = wait_until_blocked => is_log_blocked.send_replace(false),
+    };
+    read.await
+}
+
+#[tokio::test]
+async fn page_and_each_event_of_a_stream_wait_for_the_write_log() {
+    let (fixture, query) = (Fixture::start().await, VerdictQuery::default());
+    let page = read_after_write_log(&fixture, fixture.client.list_verdicts(&query)).await;
+    assert_eq!(page.unwrap().transactions.len(), 1);
+    let query = VerdictStreamQuery::default();
+    let mut events = fixture.client.stream_verdicts(query);
+    assert_eq!(read_transactions(&mut events, 1).await[0].0, 0);
+    assert_eq!(read_after_write_log(&fixture, read_transactions(&mut events, 1)).await[0].0, 2);
+}
+
 #[tokio::test]
 async fn pages_list_every_transaction_once() {
     let fixture = Fixture::start().await;

@@ -206,6 +206,15 @@ impl Backend {
     }
 }
 
+impl curlew_api::ResponseBarrier for Backend {
+    async fn wait_for_write_log(&self) {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        if let Some(timeout) = self.index.request_log_write(Box::new(move || _ = sender.send(()))) {
+            _ = tokio::time::timeout(timeout, receiver).await;
+        }
+    }
+}
+
 impl GatewayBackend for Backend {
     fn get_policy(&self) -> Result<(u64, Arc<Policy>), BackendError> {
         self.driver.readiness.borrow().clone().map_err(create_unavailable_error)

@@ -258,6 +258,13 @@ impl Driver {
         }
     }
 
+    /// Blocks until the index's writes survive a kill, within the log's wait budget.
+    fn wait_for_write_log(&self) {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let timeout = self.gateway.index().request_log_write(Box::new(move || _ = sender.send(())));
+        timeout.map(|timeout| receiver.recv_timeout(timeout));
+    }
+
     fn publish_output(&mut self, now_ms: u64) {
         self.start_jobs();
         self.router.update_roster(now_ms, self.gateway.network());
@@ -267,6 +274,10 @@ impl Driver {
             tracing::trace!(target: "gateway_frames", ?peer, tag = frame[0], length = frame.len());
         }
         if let Some(endpoint) = &self.replica_endpoint {
+            // The other process may serve the states in a frame.
+            if frames.iter().any(|(peer, _)| peer.as_replica().is_some()) {
+                self.wait_for_write_log();
+            }
             let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
             super::replica_links::send_frames(endpoint, to_replicas);
         }

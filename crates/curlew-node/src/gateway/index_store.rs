@@ -10,7 +10,7 @@ use curlew_crypto::Digest;
 use curlew_disk::{Disk, LabeledDisk};
 use curlew_indexer::Coverage;
 use curlew_indexer::index::{KeyValueStore, Row, Scan, Table};
-use curlew_lsm::{MergeFilter, Store};
+use curlew_lsm::{MergeFilter, Store, WriteCallback};
 use curlew_messages::codec::Stored;
 use curlew_rules::MemberId;
 use tracing::warn;
@@ -69,6 +69,10 @@ impl KeyValueStore for IndexStore {
 
     fn request_flush(&self) -> u64 {
         self.0.request_flush()
+    }
+
+    fn request_log_write(&self, callback: WriteCallback) -> Option<std::time::Duration> {
+        self.0.request_log_write(callback)
     }
 
     fn get_durable_version(&self) -> u64 {

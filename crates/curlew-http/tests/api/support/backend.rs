@@ -78,13 +78,22 @@ impl State {
 
 pub struct TestBackend {
     pub policy: Arc<Policy>,
+    /// While it is `true`, `wait_for_write_log` blocks, with a receiver of it.
+    pub is_log_blocked: watch::Sender<bool>,
     state: Mutex<State>,
     changes: watch::Sender<u64>,
 }
 
+impl curlew_api::ResponseBarrier for TestBackend {
+    async fn wait_for_write_log(&self) {
+        self.is_log_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.unwrap();
+    }
+}
+
 impl TestBackend {
     pub fn new(policy: Policy) -> Self {
-        Self { policy: Arc::new(policy), state: Mutex::default(), changes: watch::Sender::new(0) }
+        let (state, changes, is_log_blocked) = Default::default();
+        Self { policy: Arc::new(policy), is_log_blocked, state, changes }
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
