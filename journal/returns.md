@@ -3,6 +3,8 @@
 [docs/voids.md](../docs/guides/voids.md#returns) has the behaviour. A bank could not give back a payment: a pacs.004 was an error, and an unlinked payment
 in the other direction could be sent for an original that was still voidable, which refunds twice.
 
+Release 0.5.0 [compares amounts, and finds an original by its `TxId`](bugs/0.5.0/amounts-and-transaction-ids-of-returns.md).
+
 ## Decisions
 
 - **A return is an ordinary payment.** The ledger, the proof and the auditors are unchanged. Its link is hashed into `party_digest` under the domain

@@ -27,6 +27,8 @@ pub struct NewPayment {
     pub payment: Payment,
     /// For a return, the id of the counterparty's payment.
     pub original_payment_id: Option<String>,
+    /// For a return, what else it states about that payment.
+    pub original_traits: curlew_rules::OriginalTraits,
     /// Why it cannot be a new payment. It may still repeat an earlier one.
     pub error: Option<BackendError>,
 }
@@ -70,10 +72,13 @@ pub enum ReturnFault {
     /// The daily totals are by currency, so the return would not offset its original.
     #[error("names a payment in another currency, expected the return's")]
     OtherCurrency,
+    /// The receiver would pay back more than it has got.
+    #[error("names a payment with a lower amount, expected at least the return's")]
+    AmountExceeded,
     /// The references of a pacs.004 can fit several payments.
     #[error(
-        "the return has no OrgnlUETR, and the original's message may have several transactions with \
-         its EndToEndId; expected the payment_id in the original's advice, as OrgnlEndToEndId without \
+        "the return has neither an OrgnlUETR nor the OrgnlTxId of one verified advice, and the original's \
+         message may have several transactions with its EndToEndId; expected the payment_id in the original's advice, as OrgnlEndToEndId without \
          OrgnlMsgId, or as original_payment_id in the output of `curlew validate --output csv`"
     )]
     AmbiguousOriginal,
@@ -89,6 +94,9 @@ pub struct AdviceProof {
     pub certificate: Option<serde_json::Value>,
     /// Its leaf and the Merkle proof of that leaf; empty unless the advice is compact.
     pub inclusion: Vec<u8>,
+    /// The sender's signature on the position and the payment's `message_references`, which the commitment does
+    /// not bind. An advice with references has it at the end of its `opening`.
+    pub reference_signature: Option<[u8; 64]>,
 }
 
 /// An advice for a payment that this gateway's member receives.

@@ -23,6 +23,7 @@ mod placeholders;
 mod policy;
 mod reaudit;
 mod record;
+mod returns;
 mod sanctions_match;
 mod screening;
 mod size_class;
@@ -57,6 +58,7 @@ pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,
     ValidatedFields, check_payment_id, hash_payment_id,
 };
+pub use returns::OriginalTraits;
 pub use sanctions_match::{KeyBasis, ListedKey, SanctionsMatch};
 pub use screening::{BUCKET_COUNT, KeyEncoding, MAX_SCREENING_KEY_COUNT, PartyKind, ScreeningKey};
 pub use size_class::{SizeClass, UnknownSizeClass};

@@ -307,6 +307,7 @@ pub(super) fn convert_own_payment(
         address_lines: record.address_lines.clone(),
         payment,
         original_payment_id: record.original_payment_id.clone(),
+        original_traits: record.derive_original_traits(),
         error: None,
     })
 }

@@ -64,13 +64,14 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     remove_unscreened_lines(&gateway, &mut records, &mut proofs, compact).await?;
     let mut advices = join_results(records, proofs, |payment, proof| {
         let version = get_version(&proof);
-        let AdviceProof { position, opening, certificate, inclusion } = proof;
-        // The commitment binds neither of these, so the receiver could not verify them.
-        let payment = PaymentRecord {
-            message_references: String::new(),
-            allow_larger_size_class: false,
-            ..payment
-        };
+        let AdviceProof { position, mut opening, certificate, inclusion, reference_signature } =
+            proof;
+        // The commitment binds neither this flag nor the references.
+        let mut payment = PaymentRecord { allow_larger_size_class: false, ..payment };
+        match reference_signature.filter(|_| payment.hash_transaction_id().is_some()) {
+            Some(signature) => opening.extend(signature),
+            None => payment.message_references.clear(),
+        }
         Ok(Advice { version, position, payment, opening, certificate, inclusion })
     });
     Ok(Json(match items.is_array {
@@ -195,8 +196,11 @@ fn validate_advice(
     config: &ApiConfig,
     advice: Advice,
 ) -> Validation<(u64, String), PresentedAdvice> {
-    let Advice { version, position, payment: record, opening, certificate, inclusion } = advice;
-    let proof = AdviceProof { position, opening, certificate, inclusion };
+    let Advice { version, position, payment: record, mut opening, certificate, inclusion } = advice;
+    let reference_signature =
+        opening.last_chunk().copied().filter(|_| !record.message_references.is_empty());
+    opening.truncate(opening.len() - reference_signature.map_or(0, |it: [u8; 64]| it.len()));
+    let proof = AdviceProof { position, opening, certificate, inclusion, reference_signature };
     if version != get_version(&proof) || version == ADVICE_VERSION && !proof.inclusion.is_empty() {
         let detail = format!(
             "version is {version}, expected {ADVICE_VERSION} with only `certificate`, \
@@ -206,7 +210,7 @@ fn validate_advice(
             .with_field("version")
             .into());
     }
-    if !record.message_references.is_empty() {
+    if !record.message_references.is_empty() && reference_signature.is_none() {
         let detail = "the payment does not open the commitment, which has no message_references";
         return Err(Problem::new(ProblemKind::AdviceMismatch, detail).into());
     }

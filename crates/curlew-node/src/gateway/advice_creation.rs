@@ -24,6 +24,7 @@ use super::advices::{ADVICE_TIMEOUT, wait_for_verdicts};
 use super::backend::{Backend, create_unavailable_error};
 use super::certificates::{RECORDING_TIMEOUT, get_certificate};
 use super::index_wait::IndexWait;
+use super::signed_references::{select_references, sign_references};
 
 /// The most batches or certificates that one request works on at once.
 const FETCH_CONCURRENCY: usize = 4;
@@ -50,6 +51,8 @@ pub(super) async fn create_advices(
     is_compact: bool,
 ) -> ItemResults<AdviceProof> {
     let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
+    let network = backend.driver.get_network();
+    let references = Vec::from_iter(payments.iter().map(|new| select_references(&network, new)));
     let payments = Vec::from_iter(payments.into_iter().map(|new| backend.tag_payment(new)));
     let rows = find_rows(backend, &payments).await?;
     let batches =
@@ -59,7 +62,7 @@ pub(super) async fn create_advices(
     }
     let floor = backend.read_index(Index::get_coverage).await?.get_floor();
     // Before member version 5, no certificate shows a void within its window. A compact advice states no finality.
-    let lacks_void_events = backend.driver.get_network().member_version() < ProtocolVersion::V5;
+    let lacks_void_events = network.member_version() < ProtocolVersion::V5;
     let omits_certificate = |AuditedPayment { row, batch, .. }: &AuditedPayment| {
         (is_compact || lacks_void_events && batch.needs_void_event(row.position))
             && has_leaves(batch, floor)
@@ -93,7 +96,14 @@ pub(super) async fn create_advices(
     let proofs = collect_until(deadline, proofs).await;
     results.extend(certified.iter().map(|payment| payment.index).zip(proofs));
     results.sort_by_key(|&(index, _)| index);
-    Ok(results.into_iter().map(|(_, result)| result).collect())
+    let first_key = backend.keys.first.clone();
+    let sign_proof = move |(index, mut result): (usize, Result<AdviceProof, BackendError>)| {
+        if let (Some(references), Ok(proof)) = (references[index], &mut result) {
+            sign_references(&network, &*first_key, references, proof);
+        }
+        result
+    };
+    curlew_http::RequestWork::default().map_items(results, sign_proof).await
 }
 
 /// Waits until the ledger has recorded the verdicts of `positions`, which a receiver needs for a compact advice.
@@ -258,6 +268,7 @@ async fn create_compact_proofs(
             opening: opening.to_bytes(),
             certificate: None,
             inclusion,
+            reference_signature: None,
         })
     };
     let attach_proof = move |payment| {
@@ -295,7 +306,13 @@ async fn create_certified_proof(
         BackendError::Mismatch(format!("{error} under any key that the gateway has"))
     })?;
     let certificate = Some(serde_json::json!(certificate));
-    Ok(AdviceProof { position, opening: opening.to_bytes(), certificate, inclusion: Vec::new() })
+    Ok(AdviceProof {
+        position,
+        opening: opening.to_bytes(),
+        certificate,
+        inclusion: Vec::new(),
+        reference_signature: None,
+    })
 }
 
 #[cfg(test)]

@@ -28,8 +28,9 @@ use tokio::time::{Instant, timeout_at};
 use super::advice_log::derive_key_tag;
 use super::backend::{Backend, create_unavailable_error};
 use super::backfill::{wait_for_batches, wait_for_finalities};
-use super::returns::{Original, OriginalId};
+use super::original_rows::{Original, OriginalDetails, OriginalId};
 use super::sealed_transactions::{LoggedTransactions, find_transactions, seal_transaction};
+use super::signed_references::verify_references;
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
 pub(super) const ADVICE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -72,6 +73,11 @@ struct ValidAdvice {
     /// The hash of the `payment_id`, if the opening binds that.
     id_digest: Option<Digest>,
     currency: Currency,
+    amount: u64,
+    /// See [`PaymentRecord::hash_main_parties`].
+    party_digest: Digest,
+    /// See [`PaymentRecord::hash_transaction_id`].
+    transaction_digest: Option<Digest>,
     sanctions_match: Option<SanctionsMatch>,
 }
 
@@ -83,14 +89,20 @@ impl ValidAdvice {
         member_version: ProtocolVersion,
     ) -> Option<FinalAdvice> {
         let &Self { transaction, outcome, finality, id_digest, currency, .. } = self;
-        // A process of release 0.4.0 takes every row for a final payment, and opens none with a currency.
+        // A process of release 0.4.0 takes every row for a final payment, and opens none with details.
         let is_revised = member_version >= ProtocolVersion::V5;
-        let original_id = id_digest.map(|digest| OriginalId(transaction.member, digest));
-        let currency = is_revised.then_some(currency);
-        let original = Original { position: transaction.position, outcome, currency };
+        let seal_original = |digest| {
+            let id = OriginalId(transaction.member, digest);
+            let details = is_revised.then(|| OriginalDetails {
+                currency,
+                masked_amount: id.mask_amount(key, self.party_digest, self.amount),
+                transaction_key: OriginalDetails::derive_transaction_key(self.transaction_digest),
+            });
+            id.seal_original(key, Original { position: transaction.position, outcome, details })
+        };
         (is_revised || finality == Finality::Final).then(|| FinalAdvice {
             transaction: seal_transaction(key, (transaction, outcome)),
-            alias: original_id.map(|it| it.seal_original(key, original)),
+            alias: id_digest.map(seal_original),
         })
     }
 }
@@ -363,6 +375,7 @@ fn check_advice(
 ) -> Result<ValidAdvice, BackendError> {
     let describe_mismatch = |error: AdviceError| BackendError::Mismatch(error.to_string());
     let opening = Opening::from_bytes(&advice.proof.opening)
+        .filter(|_| verify_references(network, &advice.payment, &advice.proof))
         .ok_or_else(|| describe_mismatch(AdviceError::NotOpened(transaction.position)))?;
     let payment = (transaction.open_payment(network, policy, &advice.payment, &opening))
         .map_err(describe_mismatch)?;
@@ -384,6 +397,9 @@ fn check_advice(
             finality,
             id_digest,
             currency,
+            amount: payment.amount,
+            party_digest: advice.record.hash_main_parties(),
+            transaction_digest: advice.record.hash_transaction_id(),
             sanctions_match,
         })
         .ok_or(BackendError::UnboundAdvice)
@@ -490,6 +506,9 @@ mod tests {
                 finality,
                 id_digest: Some(Digest([3; 32])),
                 currency: "EUR".parse().unwrap(),
+                amount: 900,
+                party_digest: Digest([4; 32]),
+                transaction_digest: None,
                 sanctions_match: None,
             };
             advice.seal_rows(&key, member_version)

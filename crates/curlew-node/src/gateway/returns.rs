@@ -7,11 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{Finality, LatestReaudits, Verdict};
-use curlew_crypto::{Digest, Keystore};
-use curlew_gateway::{FIRST_ALIAS, SealedTransaction};
 use curlew_http::{BackendError, GatewayBackend, NewPayment, ReturnFault};
 use curlew_indexer::index::Index;
-use curlew_messages::codec;
 use curlew_rules::{
     Currency, MemberId, Outcome, Payment, Policy, UNKNOWN_NUMBER_SUFFIX, hash_payment_id,
     is_uetr_id,
@@ -20,77 +17,16 @@ use curlew_rules::{
 use super::advices::read_reaudits;
 use super::backend::{Backend, create_unavailable_error};
 use super::backfill::read_finalities;
+use super::original_rows::{Original, OriginalDetails, OriginalId};
 use super::sealed_transactions::find_rows;
 
-/// Identifies a payment that the member has received: its sender, and the hash of its `payment_id`.
-#[derive(Clone, Copy)]
-pub(super) struct OriginalId(pub(super) MemberId, pub(super) Digest);
+/// How many transactions of a message with one `EndToEndId` are searched first. Each further step takes as many again
+/// as all before it, until one finds no row.
+const FIRST_SEARCH_LENGTH: u32 = 8;
+/// The most such transactions that are searched.
+const MAX_SEARCH_LENGTH: u32 = 4096;
 
-/// A payment whose advice the member has verified.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Original {
-    pub(super) position: u64,
-    /// Its first verdict.
-    pub(super) outcome: Outcome,
-    /// A row from before member version 5 has none.
-    pub(super) currency: Option<Currency>,
-}
-
-impl Original {
-    /// The position and the outcome take at most 13 bytes. The last 3 are the currency, or zeros.
-    fn to_bytes(self) -> [u8; 16] {
-        let (encoded, mut bytes) = (codec::encode(&(self.position, self.outcome)), [0; 16]);
-        let (prefix, currency) = bytes.split_last_chunk_mut().expect("16 bytes include 3");
-        prefix[..encoded.len()].copy_from_slice(&encoded);
-        *currency = self.currency.map_or([0; 3], |it| it.0);
-        bytes
-    }
-
-    fn from_bytes(bytes: [u8; 16]) -> Option<Self> {
-        let (prefix, &currency) = bytes.split_last_chunk()?;
-        let ((position, outcome), _) = codec::decode_prefix(prefix).ok()?;
-        Some(Self {
-            position,
-            outcome,
-            currency: (currency != [0; 3]).then_some(Currency(currency)),
-        })
-    }
-}
-
-impl OriginalId {
-    fn derive_digest(self, key: &dyn Keystore, purpose: &'static str, input: &[u8]) -> Digest {
-        Digest(*key.derive_secret(purpose, &codec::encode(&(self.0, self.1, input))).expose())
-    }
-
-    fn derive_alias(self, key: &dyn Keystore) -> u64 {
-        let Digest(bytes) = self.derive_digest(key, "gateway/original-alias", &[]);
-        u64::from_le_bytes(*bytes.first_chunk().expect("a digest has 32 bytes")) | FIRST_ALIAS
-    }
-
-    fn apply_keystream(self, key: &dyn Keystore, tag: Digest, bytes: [u8; 16]) -> [u8; 16] {
-        let Digest(mask) = self.derive_digest(key, "gateway/original-mask", &tag.0);
-        std::array::from_fn(|index| bytes[index] ^ mask[index])
-    }
-
-    /// Returns the alias and its row. A cheating sender can use one id twice, so the keystream follows from a
-    /// MAC of the plaintext, as in SIV (RFC 5297). The MAC also tells two ids with one alias apart.
-    pub(super) fn seal_original(
-        self,
-        key: &dyn Keystore,
-        original: Original,
-    ) -> (u64, SealedTransaction) {
-        let plaintext = original.to_bytes();
-        let tag = self.derive_digest(key, "gateway/original-mac", &plaintext);
-        let metadata = self.apply_keystream(key, tag, plaintext);
-        (self.derive_alias(key), SealedTransaction { leaf: tag, metadata })
-    }
-
-    fn open_original(self, key: &dyn Keystore, row: SealedTransaction) -> Option<Original> {
-        let plaintext = self.apply_keystream(key, row.leaf, row.metadata);
-        let original = Original::from_bytes(plaintext)?;
-        (self.seal_original(key, original).1 == row).then_some(original)
-    }
-}
+type FoundOriginal = Result<Option<(OriginalId, Original)>, BackendError>;
 
 /// Returns the index and the error of each of `payments` that is a return, and must not be a new payment.
 ///
@@ -99,15 +35,18 @@ pub(super) async fn check_returns(
     backend: &Backend,
     payments: &[NewPayment],
 ) -> Result<Vec<(usize, BackendError)>, BackendError> {
-    let returns = Vec::from_iter(payments.iter().enumerate().filter_map(|(index, new)| {
-        Some((index, &new.payment, new.original_payment_id.as_deref()?))
-    }));
+    let returns = Vec::from_iter(
+        payments
+            .iter()
+            .enumerate()
+            .filter_map(|(index, new)| Some((index, new, new.original_payment_id.as_deref()?))),
+    );
     if returns.is_empty() {
         return Ok(Vec::new());
     }
-    let ids = returns.iter().map(|&(_, it, id)| OriginalId(it.counterparty, hash_payment_id(id)));
-    let originals = find_originals(backend, ids.collect()).await;
-    let positions = BTreeSet::from_iter(originals.iter().flatten().flatten().map(|it| it.position));
+    let originals = resolve_links(backend, &returns).await;
+    let positions =
+        BTreeSet::from_iter(originals.iter().flatten().flatten().map(|it| it.1.position));
     let positions = Vec::from_iter(positions);
     let (reaudits, finalities, currencies) = tokio::try_join!(
         read_reaudits(backend, positions.clone(), true),
@@ -115,25 +54,29 @@ pub(super) async fn check_returns(
         read_currencies(backend, positions),
     )?;
     let policy = backend.get_policy();
-    let check = |payment: &Payment, id: &str, original: Result<Option<Original>, BackendError>| {
+    let check = |new: &NewPayment, id: &str, original: FoundOriginal| {
+        let NewPayment { payment, original_traits, .. } = new;
         let unknown = match id {
             _ if id.ends_with(UNKNOWN_NUMBER_SUFFIX) => ReturnFault::AmbiguousOriginal,
             _ if is_uetr_id(id) => ReturnFault::UnknownUetr,
             _ => ReturnFault::UnknownOriginal,
         };
-        let original = original?.ok_or(unknown)?;
-        let position = original.position;
+        let (original_id, Original { position, outcome, details }) = original?.ok_or(unknown)?;
         let finality = finalities.get(&position).copied();
         if finality.is_some_and(|it| it != Finality::Final) {
             return Err(unknown.into());
         }
-        let currency = original.currency.or(currencies.get(&position).copied());
-        check_original(
-            Original { currency, ..original },
-            finality.is_some(),
-            reaudits[&position],
-            payment.currency,
-        )?;
+        let currency = details.map(|it| it.currency).or(currencies.get(&position).copied());
+        let amount = original_traits.party_digests.iter().find_map(|&parties| {
+            original_id.unmask_amount(&*backend.keys.first, parties, details?.masked_amount)
+        });
+        let mismatch = match currency.is_some_and(|it| it != payment.currency) {
+            true => Some(ReturnFault::OtherCurrency),
+            false => {
+                amount.filter(|&it| it < payment.amount).and(Some(ReturnFault::AmountExceeded))
+            }
+        };
+        check_original(outcome, finality.is_some(), reaudits[&position], mismatch)?;
         match would_fail_with_original(&policy.clone()?.1, payment) {
             true => Err(BackendError::from(ReturnFault::FailingReturn)),
             false => Ok(()),
@@ -141,24 +84,22 @@ pub(super) async fn check_returns(
     };
     let results = returns.into_iter().zip(originals);
     Ok(results
-        .filter_map(|((index, payment, id), it)| Some((index, check(payment, id, it).err()?)))
+        .filter_map(|((index, new, id), it)| Some((index, check(new, id, it).err()?)))
         .collect())
 }
 
-/// Fails unless `original` may be returned in `currency`. Without `is_final`, its finality is unknown so far.
+/// Fails unless an original with `outcome` may be returned, and has no `mismatch` with the return. Without `is_final`, its finality is unknown so far.
 fn check_original(
-    original: Original,
+    outcome: Outcome,
     is_final: bool,
     reaudits: LatestReaudits,
-    currency: Currency,
+    mismatch: Option<ReturnFault>,
 ) -> Result<(), BackendError> {
     let latest = [reaudits.counterparty_limit, reaudits.sanctions];
-    if original.outcome != Outcome::PASS
-        || latest.iter().flatten().any(|it| it.verdict == Verdict::Fail)
-    {
+    if outcome != Outcome::PASS || latest.iter().flatten().any(|it| it.verdict == Verdict::Fail) {
         Err(ReturnFault::FailedOriginal.into())
-    } else if original.currency.is_some_and(|it| it != currency) {
-        Err(ReturnFault::OtherCurrency.into())
+    } else if let Some(fault) = mismatch {
+        Err(fault.into())
     } else if !is_final || reaudits.incomplete {
         Err(create_unavailable_error(
             "the gateway lacks the finality or the re-audits of the return's original so far",
@@ -198,63 +139,83 @@ async fn read_currencies(
     backend.read_index(read).await
 }
 
-async fn find_originals(
+/// Returns the original of each of `returns`, which have their links.
+async fn resolve_links(
     backend: &Backend,
-    ids: Vec<OriginalId>,
-) -> Vec<Result<Option<Original>, BackendError>> {
+    returns: &[(usize, &NewPayment, &str)],
+) -> Vec<FoundOriginal> {
+    let ids = returns
+        .iter()
+        .map(|&(_, new, link)| OriginalId(new.payment.counterparty, hash_payment_id(link)));
+    let mut originals = find_originals(backend, ids.collect()).await;
+    let searches = Vec::from_iter(returns.iter().map(|&(_, new, link)| {
+        let series = (new.payment.counterparty, link.strip_suffix(UNKNOWN_NUMBER_SUFFIX)?);
+        Some((series, new.original_traits.transaction_digest?))
+    }));
+    let all_series =
+        search_series(backend, searches.iter().flatten().map(|it| it.0).collect()).await;
+    for (original, search) in originals.iter_mut().zip(searches) {
+        let Some((series, digest)) = search else { continue };
+        let (rows, key) =
+            (&all_series[&series], OriginalDetails::derive_transaction_key(Some(digest)));
+        let has_key =
+            |(_, it): &(_, Original)| it.details.is_some_and(|it| it.transaction_key == key);
+        let mut matches = rows.iter().flatten().flatten().copied().filter(has_key);
+        *original = match (matches.next(), matches.next()) {
+            (Some(only), None) => Ok(Some(only)),
+            (Some(_), Some(_)) => Ok(None),
+            (None, _) => rows.iter().find(|it| it.is_err()).cloned().unwrap_or(Ok(None)),
+        };
+    }
+    originals
+}
+
+/// Returns the rows of the transactions of each of `all_series`, which is a sender and the id of its first transaction.
+async fn search_series<'a>(
+    backend: &Backend,
+    all_series: BTreeSet<(MemberId, &'a str)>,
+) -> BTreeMap<(MemberId, &'a str), Vec<FoundOriginal>> {
+    let (mut open_series, mut rows) = (Vec::from_iter(all_series), BTreeMap::<_, Vec<_>>::new());
+    let mut numbers = 1..=FIRST_SEARCH_LENGTH;
+    while !open_series.is_empty() && *numbers.end() <= MAX_SEARCH_LENGTH {
+        let ids = open_series.iter().flat_map(|&(sender, first_id)| {
+            numbers.clone().map(move |number| match number {
+                1 => OriginalId(sender, hash_payment_id(first_id)),
+                _ => OriginalId(sender, hash_payment_id(&format!("{first_id}//{number}"))),
+            })
+        });
+        let mut results = find_originals(backend, ids.collect()).await.into_iter();
+        open_series.retain(|&series| {
+            let step = Vec::from_iter(results.by_ref().take(numbers.clone().count()));
+            let has_row = step.iter().any(|it| matches!(it, Ok(Some(_))));
+            rows.entry(series).or_default().extend(step);
+            has_row
+        });
+        numbers = numbers.end() + 1..=2 * numbers.end();
+    }
+    rows
+}
+
+async fn find_originals(backend: &Backend, ids: Vec<OriginalId>) -> Vec<FoundOriginal> {
     let key = &*backend.keys.first;
     let aliases = Vec::from_iter(ids.iter().map(|it| it.derive_alias(key)));
     let rows = ids.into_iter().zip(find_rows(backend, aliases.into_iter()).await);
-    rows.map(|(id, row)| Ok(row?.and_then(|it| id.open_original(key, it)))).collect()
+    rows.map(|(id, row)| Ok(row?.and_then(|it| Some((id, id.open_original(key, it)?))))).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use curlew_crypto::SoftwareKeystore;
-
     use super::*;
 
     #[test]
-    fn row_opens_only_for_its_sender_and_id_and_shares_no_keystream() {
-        let key = SoftwareKeystore::from_seed(&[1; 32].into());
-        let [id, other_sender, other_id] = [(1, "a"), (2, "a"), (1, "b")]
-            .map(|(member, id)| OriginalId(MemberId(member), hash_payment_id(id)));
-        let original =
-            Original { position: u64::MAX, outcome: Outcome::PASS, currency: "EUR".parse().ok() };
-        let (alias, row) = id.seal_original(&key, original);
-        assert!(alias >= 1 << 63);
-        assert_eq!(id.open_original(&key, row), Some(original));
-        for other in [other_sender, other_id] {
-            assert_ne!(other.derive_alias(&key), alias);
-            assert_eq!(other.open_original(&key, row), None);
-        }
-        let (_, other_row) =
-            id.seal_original(&key, Original { position: u64::MAX - 1, ..original });
-        assert_ne!(row.metadata[8..], other_row.metadata[8..]);
-        let mut changed = row;
-        changed.metadata[0] ^= 1;
-        assert_eq!(id.open_original(&key, changed), None);
-    }
-
-    #[test]
     fn return_waits_for_the_download_of_the_reaudits_and_the_voids() {
-        let original = Original { position: 1, outcome: Outcome::PASS, currency: None };
         let check = |is_final, incomplete| {
             let reaudits = LatestReaudits { incomplete, ..Default::default() };
-            check_original(original, is_final, reaudits, "EUR".parse().unwrap())
+            check_original(Outcome::PASS, is_final, reaudits, None)
         };
         assert!(check(true, false).is_ok());
         for result in [check(true, true), check(false, false)] {
             assert!(matches!(result, Err(BackendError::Unavailable(_))), "{result:?}");
         }
-    }
-
-    #[test]
-    fn row_without_a_currency_has_the_plaintext_of_release_0_4() {
-        let original = Original { position: 300, outcome: Outcome::PASS, currency: None };
-        let mut expected = codec::encode(&(300_u64, Outcome::PASS));
-        expected.resize(16, 0);
-        assert_eq!(original.to_bytes()[..], expected);
-        assert_eq!(Original::from_bytes(original.to_bytes()), Some(original));
     }
 }

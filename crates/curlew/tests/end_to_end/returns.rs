@@ -336,33 +336,58 @@ fn refused_return_of_an_original_with_another_id_than_its_uetr_names_a_remedy_th
     submit_pacs004(&cluster, "<OrgnlEndToEndId>M-1/E</OrgnlEndToEndId>").expect_success();
 }
 
-/// An advice has no `TxId`, so the receiver cannot tell the transactions of a message with one `EndToEndId` apart.
 #[test]
-#[should_panic(expected = "the return is refused")]
-fn known_issue_return_with_a_transaction_id_and_no_uetr_is_accepted() {
+fn return_without_a_uetr_finds_its_original_by_the_transaction_id() {
     let cluster = start_cluster("");
-    let transfer = format_pacs008("M-1", 1, 9, DATE).replace("UETR", "TxId");
-    cluster.write_file("p.xml", transfer);
+    // The transactions have one `EndToEndId`. The second fails its limit, and the third and fourth share a `TxId`.
+    let transactions =
+        [(1, 9), (2, 101), (3, 9), (3, 9)].into_iter().chain([(4, 4); 8]).chain([(5, 5), (6, 4)]);
+    let messages =
+        Vec::from_iter(transactions.map(|(digit, amount)| {
+            format_pacs008("M-1", digit, amount, DATE).replace("UETR", "TxId")
+        }));
+    let elements =
+        messages.iter().map(|it| &it[it.find("<CdtTrfTxInf>").unwrap()..it.rfind("</").unwrap()]);
+    let header =
+        format!("<GrpHdr><MsgId>M-1</MsgId><NbOfTxs>{}</NbOfTxs></GrpHdr>", messages.len());
+    let elements = String::from_iter(elements);
+    cluster
+        .write_file("p.xml", format!("<FIToFICstmrCdtTrf>{header}{elements}</FIToFICstmrCdtTrf>"));
     cluster.run_command("submit p.xml --wait").expect_success();
     deliver_advices(&cluster, "p.xml", "k").expect_success();
-    let references = format_references("M-1", "E")
-        + "<OrgnlTxId>174c245f-2682-4291-ad67-2a41e530cd21</OrgnlTxId>";
-    let execution = submit_pacs004(&cluster, &references);
-    assert!(!execution.stderr.contains("several transactions"), "the return is refused");
-    execution.expect_success();
+    let advice = cluster.run_command("advice create p.xml --payment-id M-1/E").expect_success();
+    cluster.write_file("forged.json", advice.replace("cd21", "cd27"));
+    cluster
+        .run_command("advice verify forged.json --idempotency-key k")
+        .expect_error(&["does not open"]);
+    let ambiguous = &["several transactions"][..];
+    for (digit, error) in [
+        (1, None),
+        (2, Some(&FAILED[1..])),
+        (3, Some(ambiguous)),
+        (5, None),
+        (6, Some(&["a lower amount"][..])),
+        (7, Some(ambiguous)),
+    ] {
+        let references = format!(
+            "<RtrId>R{digit}</RtrId>{}<OrgnlTxId>174c245f-2682-4291-ad67-2a41e530cd2{digit}</OrgnlTxId>",
+            format_references("M-1", "E")
+        );
+        let execution = submit_pacs004(&cluster, &references);
+        match error {
+            Some(error) => drop(execution.expect_error(error)),
+            None => drop(execution.expect_success()),
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "a return of 10 for an original of 9 passes")]
-fn known_issue_return_above_the_amount_of_its_original_does_not_pass() {
+fn return_above_the_amount_of_its_original_does_not_pass() {
     let cluster = start_cluster("");
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,9"]);
     cluster.run_command("submit p.csv --wait").expect_success();
     deliver_advices(&cluster, "p.csv", "k").expect_success();
-    let execution = submit_return(&cluster, "r,m02,m01,10,a");
-    if execution.exit_code == Some(0) {
-        let row = execution.expect_rows().remove(0);
-        let has_failure = row.as_object().unwrap().values().any(|value| value == "fail");
-        assert!(has_failure, "a return of 10 for an original of 9 passes");
-    }
+    submit_return(&cluster, "r,m02,m01,9.01,a")
+        .expect_error(&["original_payment_id", "a lower amount"]);
+    submit_return(&cluster, "r,m02,m01,9,a").expect_success();
 }

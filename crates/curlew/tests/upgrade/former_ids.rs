@@ -113,7 +113,11 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
     for lines in [lines.clone(), convert_to_former(lines)] {
         assert_eq!(select_columns(&submit_lines(lines).expect_rows(), &columns), expected);
         let advices = cluster.run_command("advice create converted.csv --all").expect_success();
-        assert!(!advices.contains("message_references"));
+        cluster.write_file("advices.json", advices.replace("INSTR-3", "INSTR-4"));
+        if advices.contains("message_references") {
+            let execution = cluster.run_command("advice verify advices.json --allow-unbound-id");
+            assert!(execution.expect_error(&["1 of 1"]).contains("does not open"));
+        }
         cluster.write_file("advices.json", advices);
         cluster
             .run_command("advice verify advices.json --idempotency-key k --allow-unbound-id")

@@ -155,8 +155,15 @@ impl GatewayBackend for TestBackend {
         let payments = parts.map(|payment| {
             let payment_id =
                 format!("{:?}", (payment.currency, payment.settlement_date, payment.kind));
-            let (address_lines, original_payment_id, error) = Default::default();
-            NewPayment { payment_id, payment, address_lines, original_payment_id, error }
+            let (address_lines, original_payment_id, original_traits, error) = Default::default();
+            NewPayment {
+                payment_id,
+                payment,
+                address_lines,
+                original_payment_id,
+                original_traits,
+                error,
+            }
         });
         Ok((
             vec![Default::default(); statements.len()],
@@ -377,6 +384,7 @@ impl GatewayBackend for TestBackend {
                 opening: compute_opening(position, &new.payment),
                 certificate: (!is_compact).then(|| json!({"position": position})),
                 inclusion: vec![1; 32 * usize::from(is_compact)],
+                reference_signature: None,
             })
         };
         Ok(payments.into_iter().map(create_advice).collect())
