@@ -4,7 +4,7 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| An empty gateway did not skip its log while the ledger had pruned nothing. | It applied a few blocks before a tick compared the offers of segments, and only an index without a block could skip. | An empty index that is far behind takes no block before `f + 1` nodes have named their segments. |
+| An empty gateway did not skip its log while the ledger had pruned nothing. | It applied a few blocks before a tick compared the offers of segments, and only an index without a block could skip. | An empty index that is far behind takes no block and no segment before `f + 1` nodes have named theirs, or for 3 s. A review by a model found the early segment, and the wait without an end. |
 | A gateway with an old disk never skipped. | A row of the ordinary table always won over a skipped one, so an old refusal would have hidden a later acceptance. | The attempt with the highest position counts. The background import covers only the gap. |
 | A member with former replicas waited. | The orphaned flag was missing from segments' batches. | The fix of P1 had removed that reason, so the condition is deleted. |
 | One lookup blocked all submissions. | One lock covered the query and the download of every chunk. | Only the query is shared. A joint one that selects a chunk is split 8 ways, until each request has its own reply. |

@@ -30,6 +30,8 @@ const MAX_REPLAY_COUNT: u64 = 1024;
 const MAX_REPLAY_POSITION_COUNT: u64 = 1 << 19;
 /// After this long, the next ledger node is asked too. A late reply still counts.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
+/// The longest wait of an empty index for the offers of `f + 1` ledger nodes.
+const OFFER_TIMEOUT_MS: u64 = 3000;
 /// The process's other queries count their request ids from 0.
 const FIRST_REQUEST_ID: u64 = 1 << 63;
 
@@ -45,7 +47,9 @@ pub(crate) struct CatchUp {
     connected_firms: BTreeSet<FirmId>,
     /// The ledger nodes that have named their latest segment, or said that they have none.
     answering_firms: BTreeSet<FirmId>,
-    /// Whether a tick has compared the index with the offers of `f + 1` of them.
+    /// When the wait for `f + 1` of them ends. It starts with the beacon key.
+    offer_deadline_ms: Option<u64>,
+    /// Whether a tick has compared the index with their offers.
     has_compared_offers: bool,
     /// The unverified certification that each ledger node has shown since the last tick.
     offers: BTreeMap<FirmId, Box<CertifiedEvent>>,
@@ -72,6 +76,7 @@ impl CatchUp {
             import: None,
             connected_firms: BTreeSet::new(),
             answering_firms: BTreeSet::new(),
+            offer_deadline_ms: None,
             has_compared_offers: false,
             offers: BTreeMap::new(),
             source_index,
@@ -162,7 +167,15 @@ impl LedgerView {
         {
             return Err(GatewayError::Pruned { height: oldest.height });
         }
+        if self.follower.beacon_key().is_some() {
+            let CatchUp { offer_deadline_ms, answering_firms, .. } = &mut self.catch_up;
+            self.catch_up.has_compared_offers = answering_firms.len()
+                > self.network.max_faulty_firm_count()
+                || now_ms >= *offer_deadline_ms.get_or_insert(now_ms + OFFER_TIMEOUT_MS);
+        }
+        // After the import of a faulty node's early segment, the index would not be empty.
         if self.catch_up.import.is_none()
+            && (self.height() > 0 || self.catch_up.has_compared_offers)
             && let Some(segment) = self.select_offer()?
         {
             let height = self.index_writer.cursor.get_indexed_height();
@@ -176,8 +189,6 @@ impl LedgerView {
             (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
             self.catch_up.request = None;
         }
-        self.catch_up.has_compared_offers = self.follower.beacon_key().is_some()
-            && self.catch_up.answering_firms.len() > self.network.max_faulty_firm_count();
         self.request_blobs(now_ms, outbox);
         Ok(())
     }

@@ -4,6 +4,7 @@ use curlew_api::{Finality, PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Rejection, Response};
 use curlew_indexer::skipped_log::Unresolved;
 use curlew_messages::maintenance::VoidWindow;
+use curlew_messages::message::Message;
 use curlew_messages::void::VoidTerms;
 use curlew_messages::{FirmId, NodeId};
 use curlew_rules::PaymentRecord;
@@ -327,4 +328,15 @@ fn empty_gateway_skips_its_log_on_a_ledger_that_has_pruned_nothing() {
         finish_import(&mut simulation);
         assert_known(&mut simulation, &payments);
     }
+}
+
+#[test]
+fn empty_gateway_starts_although_no_ledger_node_names_a_segment() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    while simulation.blocks().len() < 300 {
+        simulation.run_for(10_000);
+    }
+    capture_frames(&mut simulation, false, |it| matches!(it, Message::SegmentRequest { .. }));
+    erase_gateway(&mut simulation);
+    wait_until_ready(&mut simulation);
 }
