@@ -16,8 +16,10 @@ use crate::quota::Quota;
 
 /// The highest result of [`estimate_parsed_bytes`] for one body.
 const MAX_PARSED_BYTES: usize = 8 * MAX_BODY_BYTES;
-/// A body counts with its length, or with that result divided by this if that is more.
-const PARSED_BYTES_PER_UNIT: usize = 4;
+/// A unit of the quota is this much memory. A byte of a body is one unit, since its parsed copy takes another byte.
+const BYTES_PER_UNIT: usize = 2;
+/// So much memory of parsed values is bounded by the number of requests.
+const UNCOUNTED_PARSED_BYTES: usize = 4 << 10;
 
 type ReservedBytes = (Vec<u8>, OwnedSemaphorePermit);
 
@@ -63,7 +65,8 @@ impl BodyReader {
             let detail = "the body has too many JSON values, expected fewer or smaller items";
             return Err(ApiError::new(ProblemKind::TooLarge, detail));
         }
-        self.memory.grow_reservation(&mut _permit, parsed_bytes / PARSED_BYTES_PER_UNIT)?;
+        let parsed_units = parsed_bytes.saturating_sub(UNCOUNTED_PARSED_BYTES) / BYTES_PER_UNIT;
+        self.memory.grow_reservation(&mut _permit, bytes.len() + parsed_units)?;
         let text = String::from_utf8(bytes).map_err(|error| {
             ApiError::new(ProblemKind::MalformedRequest, format!("the body is not UTF-8: {error}"))
         })?;
@@ -80,6 +83,14 @@ impl BodyReader {
         let charset = parse_charset(&request);
         let (bytes, _permit) = self.read_frames(request.into_body()).await?;
         Ok(PaymentBody::Xml(XmlBody { bytes, charset: charset?, _permit }))
+    }
+
+    /// Counts `byte_count` bytes that a request derives from its body toward the same limit.
+    pub fn reserve_derived_bytes(
+        &self,
+        byte_count: usize,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.memory.reserve_with_headroom(byte_count / BYTES_PER_UNIT)
     }
 
     /// Discards the body of `request` in the background, within the size and time limits. An unread body
@@ -122,6 +133,13 @@ impl BodyReader {
             return Err(ApiError::new(ProblemKind::TooLarge, detail));
         }
         self.memory.grow_reservation(permit, length)
+    }
+}
+
+impl JsonBody {
+    /// Frees the text, and returns the reservation for the values that were parsed from it.
+    pub fn into_permit(self) -> OwnedSemaphorePermit {
+        self._permit
     }
 }
 

@@ -59,7 +59,7 @@ pub struct Limits {
     pub request_count: usize,
     /// The most verdict streams. Further streams get 429.
     pub verdict_stream_count: usize,
-    /// The most bytes in all request bodies that are being read or parsed. Further bodies get 429.
+    /// The most bytes in all request bodies, with half of what is parsed and derived from them. Further bodies get 429.
     pub buffered_body_bytes: usize,
     /// The most bytes in all large responses that are being built or sent. Further ones get 429.
     pub buffered_response_bytes: usize,
@@ -77,7 +77,7 @@ impl Default for Limits {
             connection_count: 4096,
             request_count: 65_536,
             verdict_stream_count: 256,
-            buffered_body_bytes: 256 << 20,
+            buffered_body_bytes: 160 << 20,
             buffered_response_bytes: 256 << 20,
             body_timeout: Duration::from_secs(60),
             backend_timeout: Duration::from_secs(30),

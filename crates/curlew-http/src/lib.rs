@@ -20,6 +20,7 @@ mod monitoring;
 mod openapi;
 mod overload;
 mod parsing;
+mod payment_work;
 mod query;
 mod quota;
 mod recency;

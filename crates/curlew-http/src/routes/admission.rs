@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_api::{
     PaymentRecord, PaymentState, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
@@ -9,6 +10,7 @@ use curlew_api::{
 use curlew_rules::{
     KeyEncoding, MemberId, Outcome, PaymentError, PaymentFault, Policy, SanctionsMatch,
 };
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::PaymentBody;
 use crate::compat::{Resolution, restore_items};
@@ -16,12 +18,15 @@ use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::messages::parse_messages;
 use crate::parsing::{MalformedPayment, RecordList, parse_payments};
+use crate::payment_work::KeyCost;
 use crate::{
     ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, RequestWork, Submission,
 };
 
 /// A larger body takes over half a millisecond to validate, which would delay the event loop. See journal/serial-work.md.
 const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
+/// The same limit on the [`KeyCost`] of such a body. Ordinary text takes a small part of its estimate.
+const MAX_INLINE_KEY_TIME: Duration = Duration::from_millis(5);
 
 /// The errors of items, by their index in the request.
 pub(super) type Rejections = BTreeMap<usize, ApiError>;
@@ -71,6 +76,8 @@ struct ValidatedItems {
     marked_indices: Vec<usize>,
     payment_ids: Vec<String>,
     is_array: bool,
+    /// It stands for the keys of `payments`, unless those are few.
+    key_permit: Option<OwnedSemaphorePermit>,
 }
 
 /// Validates and queues the payments of `body`.
@@ -123,6 +130,7 @@ async fn admit_by_present_view<B: GatewayBackend>(
         marked_indices,
         payment_ids,
         is_array,
+        key_permit: _key_permit,
     } = items.map_err(|error| readiness.clone().err().map_or(error, ApiError::from))?;
     apply_reference_checks(gateway, &mut payments).await?;
     let errors = (indices.into_iter().zip(&payments))
@@ -218,13 +226,14 @@ async fn prepare_items<B: GatewayBackend>(
             records[index].as_ref().map(|it| it.payment_id.clone()).unwrap_or_default();
         records[index] = Err(MalformedPayment { payment_id, error });
     }
+    let state = gateway.clone();
     let validate = move |item: Result<PaymentRecord, MalformedPayment>| {
         let payment_id = item.as_ref().map_or_else(|it| &it.payment_id, |it| &it.payment_id);
         let payment_id = (!is_streamed).then(|| payment_id.clone());
         let validate_transaction = |mut record: PaymentRecord| {
             record.allow_larger_size_class |= query.allow_larger_size_class;
             let policy = policy.as_deref();
-            let new = validate_payment(&gateway.config, policy, encoding, &record)?;
+            let new = validate_payment(&state.config, policy, encoding, &record)?;
             let failed_policy = policy.filter(|policy| policy.has_listed_party(&new.payment));
             let class = failed_policy.and_then(|policy| record.classify_match(policy));
             let is_line_match = failed_policy.is_some_and(|policy| {
@@ -237,12 +246,17 @@ async fn prepare_items<B: GatewayBackend>(
         };
         (payment_id, item.map_err(|it| it.error).and_then(validate_transaction))
     };
-    let results = match is_small {
-        true => records.into_iter().map(validate).collect(),
-        false => work.map_items(records, validate).await?,
+    let key_times = records.iter().flatten().map(|record| KeyCost::estimate(record).time);
+    let (results, key_permit) = if is_small && key_times.sum::<Duration>() <= MAX_INLINE_KEY_TIME {
+        (records.into_iter().map(validate).collect(), None)
+    } else {
+        let results =
+            work.map_payments(&gateway.body_reader, records, |it| it.as_ref().ok(), validate);
+        results.await.map(|(results, permit)| (results, Some(permit)))?
     };
     let payments = Vec::with_capacity(results.len());
-    let mut items = ValidatedItems { payments, is_array, marked_indices, ..Default::default() };
+    let mut items =
+        ValidatedItems { payments, is_array, marked_indices, key_permit, ..Default::default() };
     for (index, (payment_id, result)) in results.into_iter().enumerate() {
         items.payment_ids.extend(payment_id);
         match result {

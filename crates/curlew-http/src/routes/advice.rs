@@ -8,6 +8,7 @@ use curlew_api::{
     ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
     COMPACT_ADVICE_VERSION, PaymentRecord, Problem, ProblemKind,
 };
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::convert_own_payment;
 use super::{GatewayState, QueryResult};
@@ -46,16 +47,20 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     let body = gateway.body_reader.read_payments(request).await?;
     let Query(AdviceQuery { compact }) = query?;
     let (state, mut work) = (gateway.clone(), RequestWork::for_body(body.count_bytes()));
-    let parse_body =
-        move || parse_payment_records(&state.config, &body, state.backend.has_earlier_payments());
-    let mut items = work.run_step(parse_body).await??;
+    // The memory of `body` stays reserved for the records, which the response repeats.
+    let parse_body = move || {
+        (parse_payment_records(&state.config, &body, state.backend.has_earlier_payments()), body)
+    };
+    let (items, _body) = work.run_step(parse_body).await?;
+    let mut items = items?;
     let resolution = restore_items(&gateway, &mut items.records, |it| it.as_mut().ok()).await?;
     resolution.apply_errors(&mut items.records);
     let validate = |config: &ApiConfig, record: PaymentRecord| {
         let payment = convert_own_payment(config, &record)?;
         Ok((record, payment))
     };
-    let (items, payments) = validate_items(&gateway, work, items, |it| it, validate).await?;
+    let (items, payments, _key_permit) =
+        validate_items(&gateway, work, items, |it| it, validate).await?;
     let certificate_bytes = if compact { 0 } else { payments.len() * CERTIFICATE_BYTES };
     let _permit = gateway.response_memory.reserve_with_headroom(certificate_bytes)?;
     let mut proofs =
@@ -141,7 +146,7 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
     }
     let parse = |_: &ApiConfig, body: &JsonBody| parse_independent_records(&body.text, "advice");
     let (work, body) = (RequestWork::for_body(body.text.len()), Arc::new(body));
-    let (items, advices) =
+    let (items, advices, _key_permit) =
         parse_items(&gateway, work, &body, parse, |it: &Advice| &it.payment, validate_advice)
             .await?;
     let results = gateway.await_backend(gateway.backend.verify_advices(advices, query)).await?;
@@ -189,6 +194,10 @@ fn get_version(proof: &AdviceProof) -> u32 {
 /// What the response needs of a valid item, and what the backend needs.
 type Validation<Context, Input> = Result<(Context, Input), ApiError>;
 
+/// Each item's context or error, the inputs of the valid ones, and the permit for the memory of their keys.
+type ValidatedItems<Context, Input> =
+    (RecordList<Result<Context, ApiError>>, Vec<Input>, OwnedSemaphorePermit);
+
 type ParsedItems<T> = Result<RecordList<Result<T, ApiError>>, ApiError>;
 
 /// The context is the position and the sender's name.
@@ -227,8 +236,7 @@ fn validate_advice(
     Ok(((position, member), PresentedAdvice { record, payment, proof }))
 }
 
-/// Parses one item or an array on a blocking thread. Returns each item's context or error, and the
-/// inputs of the valid ones. The caller keeps `body`, whose reserved memory stands for theirs.
+/// Parses one item or an array on a blocking thread. The caller keeps `body`, whose reserved memory stands for theirs.
 async fn parse_items<
     B: GatewayBackend,
     Body: Send + Sync + 'static,
@@ -242,7 +250,7 @@ async fn parse_items<
     parse_body: fn(&ApiConfig, &Body) -> ParsedItems<T>,
     get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
-) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
+) -> Result<ValidatedItems<Context, Input>, ApiError> {
     let (state, body) = (gateway.clone(), body.clone());
     let items = work.run_step(move || parse_body(&state.config, &body)).await??;
     validate_items(gateway, work, items, get_payment, validate).await
@@ -260,15 +268,23 @@ async fn validate_items<
     RecordList { records, is_array }: RecordList<Result<T, ApiError>>,
     get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
-) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
+) -> Result<ValidatedItems<Context, Input>, ApiError> {
     let names = Vec::from_iter(
         records.iter().flatten().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
     );
     gateway.wait_for_members(&names).await?;
-    let gateway = gateway.clone();
-    let validate_item = move |item: Result<T, ApiError>| validate(&gateway.config, item?);
-    let (records, inputs) = split_results(work.map_items(records, validate_item).await?);
-    Ok((RecordList { records, is_array }, inputs))
+    let state = gateway.clone();
+    let validate_item = move |item: Result<T, ApiError>| validate(&state.config, item?);
+    let (results, permit) = work
+        .map_payments(
+            &gateway.body_reader,
+            records,
+            |it| it.as_ref().ok().map(get_payment),
+            validate_item,
+        )
+        .await?;
+    let (records, inputs) = split_results(results);
+    Ok((RecordList { records, is_array }, inputs, permit))
 }
 
 /// Pairs the valid items among `contexts` with the backend's `results`.

@@ -63,12 +63,14 @@ async fn check_body<B: GatewayBackend>(
     let parse = move || (parse_payment_records(&state.config, &body, false), body);
     let (list, _body) = work.run_step(parse).await?;
     let RecordList { records, is_array } = list?;
+    let (state, reader) = (gateway.clone(), &gateway.body_reader);
     let check = move |item: Result<PaymentRecord, ApiError>| {
         let mut record = item?;
         record.allow_larger_size_class |= query.allow_larger_size_class;
-        check_payment(&gateway.config, version, &policy, encoding, record)
+        check_payment(&state.config, version, &policy, encoding, record)
     };
-    let (results, payments) = split_results(work.map_items(records, check).await?);
+    let checks = work.map_payments(reader, records, |it| it.as_ref().ok(), check);
+    let (results, payments) = split_results(checks.await?.0);
     Ok((RecordList { records: results, is_array }, payments))
 }
 

@@ -147,7 +147,7 @@ pub(crate) async fn look_up_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     request: Request,
 ) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
-    let mut items = read_selectors(&gateway, request).await?;
+    let (mut items, _permit) = read_selectors(&gateway, request).await?;
     restore_selectors(&gateway, &mut items).await?;
     let payment_ids = items.iter().flatten().map(|it| it.get_payment_id().to_owned()).collect();
     // A client looks up the invalid rows of a submission, which must stay hidden.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::Request;
 use curlew_api::{PaymentRecord, PaymentSelector};
 use serde_json::value::RawValue;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::convert_own_payment;
 use crate::compat::restore_items;
@@ -13,11 +14,11 @@ use crate::gateway::Gateway;
 use crate::parsing::{parse_document, parse_independent_records};
 use crate::{GatewayBackend, RequestWork};
 
-/// Reads the items of `request`. A malformed one is an error only of its own.
+/// Reads the items of `request`. A malformed one is an error only of its own. The permit stands for their memory.
 pub(super) async fn read_selectors<B>(
     gateway: &Gateway<B>,
     request: Request,
-) -> Result<Vec<Result<PaymentSelector, ApiError>>, ApiError> {
+) -> Result<(Vec<Result<PaymentSelector, ApiError>>, OwnedSemaphorePermit), ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
     let parse_item = |item: Box<RawValue>| match item.get().starts_with('{') {
         true => parse_document(item.get()).map(PaymentSelector::Content),
@@ -25,9 +26,8 @@ pub(super) async fn read_selectors<B>(
     };
     let mut work = RequestWork::for_body(body.text.len());
     let parse_body = move || {
-        let body = body;
         let items = parse_independent_records(&body.text, "payment_id")?.records;
-        Ok(items.into_iter().map(|item| item.and_then(parse_item)).collect())
+        Ok((items.into_iter().map(|item| item.and_then(parse_item)).collect(), body.into_permit()))
     };
     work.run_step(parse_body).await?
 }
@@ -55,7 +55,9 @@ pub(crate) async fn compare_records<B: GatewayBackend>(
     }
     let (state, mut payments) = (gateway.clone(), Vec::new());
     let convert_record = move |record| convert_own_payment(&state.config, &record);
-    let conversions = RequestWork::default().map_items(records, convert_record).await?;
+    let (conversions, _permit) = RequestWork::default()
+        .map_payments(&gateway.body_reader, records, |it| Some(it), convert_record)
+        .await?;
     let conversions =
         Vec::from_iter(conversions.into_iter().map(|it| it.map(|new| payments.push(new))));
     let mut results =

@@ -32,7 +32,7 @@ pub(crate) async fn void_payments<B: GatewayBackend>(
     query: QueryResult<VoidQuery>,
     request: Request,
 ) -> Result<Json<Vec<ItemOutcome<VoidResult>>>, ApiError> {
-    let mut items = read_selectors(&gateway, request).await?;
+    let (mut items, permit) = read_selectors(&gateway, request).await?;
     let Query(query) = query?;
     let deadline = Instant::now() + parse_wait_timeout(query.timeout_ms)?;
     if items.iter().any(|it| matches!(it, Ok(PaymentSelector::Content(_)))) {
@@ -62,6 +62,7 @@ pub(crate) async fn void_payments<B: GatewayBackend>(
             results[index] = Err(error);
         }
     }
+    drop(permit);
     let mut changes = gateway.backend.watch_changes();
     loop {
         changes.mark_unchanged();

@@ -80,3 +80,22 @@ async fn payment_with_excessive_lists_is_refused_alone() {
     let fields = [0, 1, 2].map(|index| results[index]["problem"]["field"].as_str());
     assert_eq!(fields, [Some("other_names"), Some("address_words"), None], "{results}");
 }
+
+#[tokio::test]
+async fn parsed_values_and_derived_keys_count_as_memory() {
+    let limits = Limits { buffered_body_bytes: 1 << 20, ..Limits::default() };
+    let fixture = Fixture::start_with_limits(limits).await;
+    // Each body has under half of the limit, and an ordinary one of that length passes.
+    let mut many_values = build_payments(20);
+    many_values.iter_mut().for_each(|it| it.other_names = vec!["a".into(); 4000]);
+    let mut many_keys = build_payments(200);
+    many_keys.iter_mut().for_each(|it| it.address_words = vec!["a".repeat(500); 2]);
+    for target in ["/v1/payments?wait=none", "/v1/payments/check", "/v1/advice"] {
+        for payments in [&many_values, &many_keys] {
+            assert_eq!(fixture.send_post(target, payments).await.status(), 429, "{target}");
+        }
+    }
+    let body = json!(build_payments(20)).to_string() + &" ".repeat(300_000);
+    let response = fixture.build_post("/v1/payments/check", body).send().await.unwrap();
+    assert_eq!(response.status(), 200);
+}
