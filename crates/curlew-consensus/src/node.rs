@@ -4,6 +4,7 @@ mod client;
 mod completeness;
 mod progress;
 mod reports;
+mod response_size;
 pub mod scheduler;
 
 use std::collections::{HashMap, VecDeque};

@@ -426,10 +426,10 @@ impl<M: StateMachine> Executor<M> {
 async fn download_snapshot_after_stall(node: &Node) -> (u64, Vec<u8>) {
     let get_next_height = || node.chain.get_executed_height() + 1;
     loop {
-        let next_height = get_next_height();
+        let (next_height, run_count) = (get_next_height(), node.count_downloaded_runs());
         tokio::time::sleep(STALL_TIMEOUT).await;
-        // The executor may be downloading a snapshot itself.
-        if get_next_height() == next_height
+        // The executor may be downloading the missing blocks, or a snapshot itself.
+        if (get_next_height(), node.count_downloaded_runs()) == (next_height, run_count)
             && node.snapshot_download.try_lock().is_ok()
             && let Some((height, payload)) = download_snapshot(node, next_height, false).await
             && height > get_next_height()

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rand_core::Rng as _;
 use tokio::sync::oneshot;
 
+use super::response_size::ResponseSize;
 use super::{Node, PROBE_INTERVAL};
 use crate::ConsensusError;
 use crate::committee::ValidatorSet;
@@ -21,6 +22,10 @@ use crate::network::Receiver;
 use crate::peer::PeerKey;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for a response that may be arriving. A chunk of 1 MiB takes 9 s at 1 Mbit/s.
+const LONG_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A peer that stays connected without a frame for this long is sending a long one, since it answers every probe.
+const MIN_LONG_FRAME_TIME: Duration = Duration::from_secs(1);
 /// How long a request has before another one is sent as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How often a request without any connected peer looks for one.
@@ -32,6 +37,7 @@ pub struct Client {
     pending: Mutex<HashMap<(PeerKey, u64), oneshot::Sender<Response>>>,
     /// The peer that last answered first.
     preferred_peer: Mutex<Option<PeerKey>>,
+    response_size: Mutex<ResponseSize>,
 }
 
 impl Client {
@@ -41,6 +47,7 @@ impl Client {
             next_id: AtomicU64::new(sys_rng().next_u64()),
             pending: Mutex::default(),
             preferred_peer: Mutex::default(),
+            response_size: Mutex::default(),
         }
     }
 }
@@ -55,8 +62,32 @@ impl Node {
             pending.retain(|_, sender| !sender.is_closed());
             pending.insert((peer.clone(), id), sender);
         }
+        let may_be_long = matches!(
+            body,
+            Request::Ancestors { .. }
+                | Request::History { .. }
+                | Request::SnapshotChunk { .. }
+                | Request::Application(_)
+        );
         self.senders.requests.send(&peer, &Envelope { id, body });
-        tokio::time::timeout(REQUEST_TIMEOUT, receiver).await.ok()?.ok()
+        if !may_be_long {
+            return tokio::time::timeout(REQUEST_TIMEOUT, receiver).await.ok()?.ok();
+        }
+        let is_sending_long_frame = || {
+            let frame_time = self.connections.activity.get_frame_time(&peer);
+            frame_time.is_some_and(|time| time.elapsed() >= MIN_LONG_FRAME_TIME)
+        };
+        wait_for_long_response(receiver, is_sending_long_frame).await
+    }
+
+    /// Returns the most blocks to ask for in one request.
+    pub fn get_block_request_limit(&self) -> u64 {
+        self.client.response_size.lock().get_block_count()
+    }
+
+    /// Returns a number that grows while runs of blocks arrive from the peers.
+    pub fn count_downloaded_runs(&self) -> u64 {
+        self.client.response_size.lock().run_count
     }
 
     /// Sends a request whose response is not needed.
@@ -103,6 +134,8 @@ impl Node {
     ) -> T {
         let mut requests = FuturesUnordered::new();
         let (mut asked, mut is_first_pass) = (Vec::new(), true);
+        let min_delay = self.client.response_size.lock().get_min_hedge_delay(Instant::now());
+        let hedge_delay = hedge_delay.max(min_delay.unwrap_or_default()).min(REQUEST_TIMEOUT);
         loop {
             // The peers change with the epoch.
             let peers = self.connections.list_keys().into_iter().filter(|it| !asked.contains(it));
@@ -118,15 +151,21 @@ impl Node {
             };
             asked.push(peer.clone());
             let response = self.send_request(peer.clone(), request.clone());
-            requests.push(async move { (peer, response.await) });
+            let request_time = Instant::now();
+            requests.push(async move { (peer, request_time, response.await) });
             let delay = compute_backoff(hedge_delay, REQUEST_TIMEOUT, requests.len() as u32 - 1);
             // A refusal leads straight to the next peer only in the first pass over them.
             let mut hedge = std::pin::pin!(tokio::time::sleep(delay));
             loop {
                 tokio::select! {
-                    Some((responder, response)) = requests.next() => {
+                    Some((responder, request_time, response)) = requests.next() => {
+                        let (now, record_bytes) = (Instant::now(), measure_records(&response));
                         if let Some(output) = response.and_then(&validate) {
-                            *self.client.preferred_peer.lock() = Some(responder);
+                            let mut size = self.client.response_size.lock();
+                            size.record_response(now, now - request_time, &record_bytes);
+                            // The link is slow, or this peer is, and a longer hedge delay would hide that.
+                            let is_fast = size.get_min_hedge_delay(now).is_none();
+                            *self.client.preferred_peer.lock() = is_fast.then_some(responder);
                             return output;
                         } else if is_first_pass {
                             break;
@@ -137,6 +176,33 @@ impl Node {
             }
         }
     }
+}
+
+/// Returns the size of each block in `response`.
+fn measure_records(response: &Option<Response>) -> Vec<usize> {
+    match response {
+        Some(Response::Records(records)) => {
+            records.iter().map(|it| it.count_payload_bytes()).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Waits for `receiver` until [`REQUEST_TIMEOUT`] after the peer last `is_sending_long_frame`.
+async fn wait_for_long_response<T>(
+    mut receiver: oneshot::Receiver<T>,
+    is_sending_long_frame: impl Fn() -> bool,
+) -> Option<T> {
+    let start_time = tokio::time::Instant::now();
+    let mut timeout = REQUEST_TIMEOUT;
+    while start_time.elapsed() < timeout {
+        if let Ok(result) = tokio::time::timeout(MIN_LONG_FRAME_TIME / 2, &mut receiver).await {
+            return result.ok();
+        } else if is_sending_long_frame() {
+            timeout = (start_time.elapsed() + REQUEST_TIMEOUT).min(LONG_RESPONSE_TIMEOUT);
+        }
+    }
+    None
 }
 
 /// Returns the one of `peers` that was heard last, unless the `preferred` one has answered the latest probe.
@@ -171,6 +237,20 @@ mod tests {
     use super::*;
     use crate::config::create_test_configs;
     use crate::peer::list_peer_keys;
+
+    #[tokio::test(start_paused = true)]
+    async fn response_that_is_arriving_has_a_longer_timeout() {
+        for (delay_seconds, is_arriving, expected) in
+            [(2, false, Some(())), (9, false, None), (9, true, Some(())), (31, true, None)]
+        {
+            let (sender, receiver) = oneshot::channel();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(delay_seconds)).await;
+                sender.send(())
+            });
+            assert_eq!(wait_for_long_response(receiver, || is_arriving).await, expected);
+        }
+    }
 
     #[test]
     fn silent_peer_is_asked_last_even_if_it_is_preferred() {

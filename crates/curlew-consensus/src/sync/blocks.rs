@@ -25,7 +25,10 @@ pub async fn obtain_block(node: &Arc<Node>, digest: Digest, height: Option<u64>)
         if height.is_none() {
             tokio::time::sleep(BROADCAST_DELAY).await;
         }
-        let lowest_height = height.map_or(u64::MAX, |_| node.chain.get_executed_height() + 1);
+        let lowest_height = height.map_or(u64::MAX, |height| {
+            let limit = height.saturating_sub(node.get_block_request_limit());
+            limit.max(node.chain.get_executed_height()) + 1
+        });
         let request = Request::Ancestors { digest, height, lowest_height };
         node.fetch(request, |response| verify_ancestors(response, digest)).await
     };

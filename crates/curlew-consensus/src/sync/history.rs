@@ -75,8 +75,8 @@ pub async fn download_history<T: ChainItem>(
     let (mut window, mut requests) = (Window::new(record_bytes), FuturesOrdered::new());
     loop {
         while requests.len() < window.request_count && !unrequested.is_empty() {
-            let start =
-                unrequested.end.saturating_sub(window.get_range_length()).max(unrequested.start);
+            let length = window.get_range_length().min(node.get_block_request_limit());
+            let start = unrequested.end.saturating_sub(length).max(unrequested.start);
             let range = start..std::mem::replace(&mut unrequested.end, start);
             requests.push_back(async move {
                 let started_at = Instant::now();

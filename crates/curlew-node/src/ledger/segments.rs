@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_archiver::{
@@ -25,8 +25,12 @@ const FILES_PER_DIRECTORY: u64 = 10_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the backfill and the pruning look for work.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The number of files that are downloaded together, each from another peer.
-const DOWNLOAD_COUNT: usize = 6;
+/// The most files that are downloaded together, each from another peer.
+const MAX_DOWNLOAD_COUNT: usize = 6;
+/// A slower chunk shows a full link, in whose queues the blocks would wait behind further downloads.
+const MAX_CHUNK_LATENCY: Duration = Duration::from_secs(1);
+/// A reconnection loses a request, which must not discard the chunks before it. Peers compress files differently.
+const MAX_CHUNK_ATTEMPT_COUNT: usize = 3;
 /// The bytes of a file in one response.
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -152,20 +156,30 @@ pub(super) fn serve_peer(segments: &SegmentStore, request: &[u8]) -> Bytes {
 
 /// Downloads the missing segments, newest first. It returns only if a file cannot be written.
 pub(super) async fn run_backfill(host: Arc<ProcessHost>) -> io::Result<std::convert::Infallible> {
-    // Each download keeps its peer until that fails.
-    let mut peer_indices: [usize; DOWNLOAD_COUNT] = std::array::from_fn(|index| index);
+    // Each download keeps its peer until that fails or is slow.
+    let mut peer_indices: [usize; MAX_DOWNLOAD_COUNT] = std::array::from_fn(|index| index);
+    let mut download_count = 1;
     loop {
-        let indices = host.segments.list_missing_segments(DOWNLOAD_COUNT);
+        let indices = host.segments.list_missing_segments(download_count);
         if indices.is_empty() {
             wait_for_tick(CHECK_INTERVAL).await;
             continue;
         }
         let download = |(index, peer_index)| download_file(&host.consensus, peer_index, index);
-        let files = join_all(indices.into_iter().zip(peer_indices).map(download)).await;
+        let downloads = join_all(indices.into_iter().zip(peer_indices).map(download)).await;
+        let (files, latencies): (_, Vec<_>) = downloads.into_iter().unzip();
+        // One slow peer is no full link.
+        download_count = match latencies.iter().any(|&it| it <= MAX_CHUNK_LATENCY) {
+            true => (2 * download_count).min(MAX_DOWNLOAD_COUNT),
+            false => 1,
+        };
         let outcomes = insert_files(&host, files).await?;
         // The later files may have failed only because this one authenticates their headers.
         if let Some(first_failure) = outcomes.iter().position(|is_stored| !is_stored) {
             peer_indices[first_failure] += 1;
+        }
+        for (peer_index, latency) in peer_indices.iter_mut().zip(latencies) {
+            *peer_index += usize::from(latency > MAX_CHUNK_LATENCY);
         }
         if !outcomes.contains(&true) {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -173,18 +187,25 @@ pub(super) async fn run_backfill(host: Arc<ProcessHost>) -> io::Result<std::conv
     }
 }
 
-/// Returns `index` with what the peer sends of that segment's file.
-async fn download_file(consensus: &Handle, peer_index: usize, index: u64) -> (u64, Bytes) {
-    let mut content = Vec::new();
-    while content.len() < MAX_FILE_BYTES {
-        let request = codec::encode(&(index, content.len() as u32));
-        let chunk = consensus.request_peer(peer_index, request.into()).await.unwrap_or_default();
-        content.extend_from_slice(&chunk);
-        if chunk.len() != CHUNK_BYTES {
-            break;
+/// Returns `index` with what the peer sends of that segment's file, and the latency of the slowest chunk.
+async fn download_file(
+    consensus: &Handle,
+    peer_index: usize,
+    index: u64,
+) -> ((u64, Bytes), Duration) {
+    let (mut content, mut latency, mut failure_count) = (Vec::new(), Duration::ZERO, 0);
+    while content.len() < MAX_FILE_BYTES && failure_count < MAX_CHUNK_ATTEMPT_COUNT {
+        let (request, start_time) = (codec::encode(&(index, content.len() as u32)), Instant::now());
+        let chunk = consensus.request_peer(peer_index, request.into()).await;
+        latency = latency.max(start_time.elapsed());
+        content.extend_from_slice(chunk.as_deref().unwrap_or_default());
+        match chunk {
+            Some(chunk) if chunk.len() == CHUNK_BYTES => {}
+            None if !content.is_empty() => failure_count += 1,
+            _ => break,
         }
     }
-    (index, content.into())
+    ((index, content.into()), latency)
 }
 
 /// Verifies and stores `files` in parallel, and returns whether each was valid.
