@@ -21,6 +21,11 @@ use crate::shares::{BlockContext, Ordering};
 use crate::{Auditor, StoreCommand, Timer};
 
 impl Auditor {
+    /// Removes and returns the ledger nodes whose connections must be aborted, because their queues hold copies of blocks.
+    pub fn poll_aborted_connections(&mut self) -> impl Iterator<Item = NodeId> + use<> {
+        self.follower.poll_aborted_connections()
+    }
+
     pub(crate) fn apply_block(&mut self, now_ms: u64, followed: &FollowedBlock) {
         let FollowedBlock { block, network, follows_gap, .. } = followed;
         self.network = self.follower.network().clone();

@@ -17,7 +17,6 @@ use curlew_messages::genesis::FirmId;
 use curlew_messages::message::Outbox;
 use curlew_messages::roster::RosterId;
 
-use crate::blocks::MAX_QUEUED_BLOCK_COUNT;
 use crate::{FollowedBlock, Follower};
 
 /// The number of heights, from the next block's on, whose announcements are kept.
@@ -97,7 +96,7 @@ impl Follower {
     /// Queues the blocks that announcements certify. The feed's copy of such a block is then a
     /// duplicate, so the owner sees one beacon for each height.
     pub(crate) fn apply_announcements(&mut self, now_ms: u64, outbox: &mut Outbox) {
-        while self.queue.len() < MAX_QUEUED_BLOCK_COUNT
+        while !self.is_queue_full()
             && let Some((sender, followed)) = self.recover_next_block()
         {
             self.queue_block(now_ms, followed);

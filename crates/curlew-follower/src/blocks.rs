@@ -42,9 +42,7 @@ impl Follower {
         outbox: &mut Outbox,
     ) -> bool {
         let height = item.height;
-        if self.create_subscription().get_start_height(height) != height
-            || self.queue.len() >= MAX_QUEUED_BLOCK_COUNT
-        {
+        if self.create_subscription().get_start_height(height) != height || self.is_queue_full() {
             return true;
         }
         let Some(followed) = self.verify_block(item) else { return false };

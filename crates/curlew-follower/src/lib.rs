@@ -5,6 +5,7 @@
 //! and it rotates through all of them, so no pair can delay or censor it for long.
 
 mod announcements;
+mod backlog;
 mod blocks;
 pub mod confirmation;
 mod entries;
@@ -32,10 +33,11 @@ use curlew_rules::{MemberId, Policy};
 use curlew_timers::TimerTable;
 
 use self::announcements::Announcements;
+use self::backlog::Backlog;
 pub use self::blocks::FollowedBlock;
 pub use self::entries::VoteRelay;
 use self::omissions::Omissions;
-use self::sources::{SOURCE_COUNT, Sources};
+use self::sources::Sources;
 pub use self::wait::{PolicyStore, WaitTimer};
 use crate::confirmation::Confirmations;
 use crate::pacing::Now;
@@ -91,6 +93,7 @@ pub struct Follower {
     confirmations: Confirmations,
     announcements: Announcements,
     omissions: Omissions,
+    backlog: Backlog,
     next_height: u64,
     skip_limit: u64,
     records_member: Option<MemberId>,
@@ -123,6 +126,7 @@ impl Follower {
             confirmations: Confirmations::default(),
             announcements: Announcements::default(),
             omissions: Omissions::default(),
+            backlog: Backlog::default(),
             next_height,
             skip_limit: 0,
             records_member: None,
@@ -203,7 +207,8 @@ impl Follower {
     /// Handles the start or the end of a connection to the ledger node of `firm`.
     pub fn handle_connection(&mut self, firm: FirmId, is_connected: bool, outbox: &mut Outbox) {
         self.sources.handle_connection(firm, is_connected);
-        while self.sources.iter().len() < SOURCE_COUNT && self.add_source(outbox) {}
+        self.backlog.remove_firm(firm);
+        self.add_missing_sources(outbox);
     }
 
     /// Handles a message from the ledger node of `firm`.
@@ -222,6 +227,7 @@ impl Follower {
                 self.apply_announcements(now_ms, outbox);
             }
             &Message::Confirmation(it) => confirmations.record(network, now_ms, firm, it),
+            Message::Block(item) => self.check_redundancy(now_ms, firm, item, outbox),
             _ => {}
         }
         if let Message::Block(FeedItem { height, omitted_count, result, signature, .. }) = message {
@@ -348,7 +354,11 @@ impl Follower {
         let has_lasting_backlog = self.is_lagging()
             && (self.last_caught_up_ms)
                 .is_some_and(|it| now_ms >= it.max(self.last_rotation_ms) + STALL_TIMEOUT_MS);
-        if !self.timers.is_running(Timer::Rotation, now_ms) || is_stalled || has_lasting_backlog {
+        self.add_missing_sources(outbox);
+        let probe_interval_ms = self.backlog.get_probe_interval_ms();
+        let is_overdue = probe_interval_ms.is_none() && (is_stalled || has_lasting_backlog);
+        let is_due = !self.timers.is_running(Timer::Rotation, now_ms) || is_overdue;
+        if is_due && !self.is_queue_full() {
             if !self.add_source(outbox) {
                 self.resubscribe(outbox);
             }
@@ -359,7 +369,7 @@ impl Follower {
             let interval_ms =
                 if self.is_lagging() { STALL_TIMEOUT_MS } else { ROTATION_INTERVAL_MS };
             self.last_rotation_ms = now_ms;
-            self.timers.set(Timer::Rotation, now_ms + interval_ms);
+            self.timers.set(Timer::Rotation, now_ms + probe_interval_ms.unwrap_or(interval_ms));
             if self.timers.get(Timer::Stall).is_some() {
                 self.timers.set(Timer::Stall, now_ms + STALL_TIMEOUT_MS);
             }
@@ -433,6 +443,7 @@ impl Follower {
 
     fn add_source(&mut self, outbox: &mut Outbox) -> bool {
         let Some(firm) = self.sources.add_source() else { return false };
+        self.backlog.add_firm(firm);
         outbox.send(NodeId::Ledger(firm), &Message::Subscribe(Some(self.create_subscription())));
         true
     }

@@ -30,12 +30,18 @@ impl Sources {
 
     /// A subscription ends with its connection, so `firm` is no source afterwards.
     pub(crate) fn handle_connection(&mut self, firm: FirmId, is_connected: bool) {
-        self.subscribed.retain(|&source| source != firm);
+        self.remove_source(firm);
         if is_connected {
             self.connected.insert(firm);
         } else {
             self.connected.remove(&firm);
         }
+    }
+
+    /// Returns whether `firm` was a source.
+    pub(crate) fn remove_source(&mut self, firm: FirmId) -> bool {
+        let index = self.subscribed.iter().position(|&source| source == firm);
+        index.and_then(|index| self.subscribed.remove(index)).is_some()
     }
 
     /// Records that `firm` was first with a block.

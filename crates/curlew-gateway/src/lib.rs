@@ -385,9 +385,10 @@ impl Gateway {
     }
 
     /// Removes and returns the peers whose connections must be aborted, because their queues hold deals that the
-    /// ledger has refused.
+    /// ledger has refused, or copies of blocks.
     pub fn poll_aborted_connections(&mut self) -> Vec<NodeId> {
-        self.submissions.take_congested_auditors().into_iter().map(NodeId::Auditor).collect()
+        let auditors = self.submissions.take_congested_auditors().into_iter().map(NodeId::Auditor);
+        auditors.chain(self.ledger.follower.poll_aborted_connections()).collect()
     }
 
     /// Removes and returns the jobs to run.

@@ -323,6 +323,7 @@ impl Simulation {
             DiskCheck::Refused => return self.stop_refused_auditor(id),
         }
         let (mut frames, mut timeout_ms) = (machine.poll_frames(), machine.poll_timeout());
+        let aborted_peers = machine.poll_aborted_connections();
         if let Some(filter) = &node.filter {
             frames = filter.filter_frames(frames);
         }
@@ -347,6 +348,7 @@ impl Simulation {
         }
         // The writer needs no timer, because the auditor's own is more frequent.
         timeout_ms = timeout_ms.min(job_timeout_ms).min(self.route_frames(id, now_ms, frames));
+        aborted_peers.for_each(|peer| self.abort_connection(NodeId::Auditor(id), peer));
         self.finish_round(NodeId::Auditor(id), Vec::new(), timeout_ms);
     }
 

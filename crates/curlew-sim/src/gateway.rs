@@ -283,12 +283,16 @@ impl Simulation {
             self.handle_client_output(sender, output);
         }
         let router_timeout_ms = self.route_gateway_frames(sender, now_ms, frames);
-        for peer in aborted_peers {
-            self.paths.discard_queue((sender, peer), self.scheduler.now_ms);
-            self.links.abort_connection((sender, peer));
-            self.update_connections();
-        }
+        aborted_peers.into_iter().for_each(|peer| self.abort_connection(sender, peer));
         self.finish_round(sender, Vec::new(), timeout_ms.min(router_timeout_ms));
+    }
+
+    pub(crate) fn abort_connection(&mut self, node: NodeId, peer: NodeId) {
+        for pair in [(node, peer), (peer, node)] {
+            self.paths.discard_queue(pair, self.scheduler.now_ms);
+        }
+        self.links.abort_connection((node, peer));
+        self.update_connections();
     }
 
     /// Returns the state machine of `member`'s first gateway, unless it is down or paused.

@@ -151,6 +151,7 @@ async fn drive_auditor(
         for (recipient, frame) in hooks.filter_frames(auditor.poll_frames()) {
             router.send_frame(now_ms, recipient, frame);
         }
+        auditor.poll_aborted_connections().for_each(|peer| endpoint.abort_connection(peer));
         let counter_frames = counters.poll_frames(now_ms, auditor.network());
         endpoint.send_all(router.poll_frames(now_ms).into_iter().chain(counter_frames));
         monitor.refresh(now_ms, || describe_status(&auditor, &router, now_ms));

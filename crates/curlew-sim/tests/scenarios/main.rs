@@ -7,6 +7,7 @@ mod answer_requests;
 mod approvals;
 mod archiver_reads;
 mod availability;
+mod backlogs;
 mod certificates;
 mod cheating;
 mod congestion;
