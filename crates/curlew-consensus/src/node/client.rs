@@ -73,11 +73,17 @@ impl Node {
         if !may_be_long {
             return tokio::time::timeout(REQUEST_TIMEOUT, receiver).await.ok()?.ok();
         }
-        let is_sending_long_frame = || {
-            let frame_time = self.connections.activity.get_frame_time(&peer);
-            frame_time.is_some_and(|time| time.elapsed() >= MIN_LONG_FRAME_TIME)
-        };
-        wait_for_long_response(receiver, is_sending_long_frame).await
+        wait_for_long_response(receiver, || self.is_sending_long_frame(&peer)).await
+    }
+
+    fn is_sending_long_frame(&self, peer: &PeerKey) -> bool {
+        let frame_time = self.connections.activity.get_frame_time(peer);
+        frame_time.is_some_and(|time| time.elapsed() >= MIN_LONG_FRAME_TIME)
+    }
+
+    /// Whether a single large block can take many seconds to reach this node.
+    pub fn has_slow_link(&self) -> bool {
+        self.client.response_size.lock().is_link_slow
     }
 
     /// Returns the most blocks to ask for in one request.
@@ -135,6 +141,8 @@ impl Node {
         let mut requests = FuturesUnordered::new();
         let (mut asked, mut is_first_pass) = (Vec::new(), true);
         let min_delay = self.client.response_size.lock().get_min_hedge_delay(Instant::now());
+        let has_slow_link = self.has_slow_link();
+        let min_delay = if has_slow_link { Some(REQUEST_TIMEOUT) } else { min_delay };
         let hedge_delay = hedge_delay.max(min_delay.unwrap_or_default()).min(REQUEST_TIMEOUT);
         loop {
             // The peers change with the epoch.
@@ -151,7 +159,7 @@ impl Node {
             };
             asked.push(peer.clone());
             let response = self.send_request(peer.clone(), request.clone());
-            let request_time = Instant::now();
+            let (request_time, last_peer) = (Instant::now(), peer.clone());
             requests.push(async move { (peer, request_time, response.await) });
             let delay = compute_backoff(hedge_delay, REQUEST_TIMEOUT, requests.len() as u32 - 1);
             // A refusal leads straight to the next peer only in the first pass over them.
@@ -171,7 +179,13 @@ impl Node {
                             break;
                         }
                     }
-                    () = &mut hedge => break,
+                    () = &mut hedge => {
+                        // A second copy of a large block would only halve the rate of the first.
+                        if !has_slow_link || requests.is_empty() || !self.is_sending_long_frame(&last_peer) {
+                            break;
+                        }
+                        hedge.set(tokio::time::sleep(MIN_LONG_FRAME_TIME));
+                    }
                 }
             }
         }

@@ -23,6 +23,8 @@ pub struct ResponseSize {
     block_bytes: usize,
     /// The arrival and the latency of the last response, if that was slow.
     slow_response: Option<(Instant, Duration)>,
+    /// Whether the last long response was slow, and came at under about 2.5 Mbit/s.
+    pub is_link_slow: bool,
     /// The number of responses with several blocks, which only a node that lacks a run of them asks for.
     pub run_count: u64,
 }
@@ -33,6 +35,7 @@ impl Default for ResponseSize {
             response_bytes: MIN_RESPONSE_BYTES,
             block_bytes: INITIAL_BLOCK_BYTES,
             slow_response: None,
+            is_link_slow: false,
             run_count: 0,
         }
     }
@@ -52,6 +55,8 @@ impl ResponseSize {
             let fitting_bytes = byte_count as f64 * TARGET_LATENCY.div_duration_f64(latency);
             self.response_bytes =
                 (fitting_bytes as usize).clamp(MIN_RESPONSE_BYTES, TARGET_RESPONSE_BYTES);
+            self.is_link_slow =
+                self.slow_response.is_some() && self.response_bytes < TARGET_RESPONSE_BYTES / 4;
         }
     }
 
@@ -96,8 +101,9 @@ mod tests {
     fn responses_reach_their_full_size_and_shrink_when_the_link_slows() {
         let mut size = ResponseSize::default();
         assert!(simulate_requests(&mut size, 100_000).iter().all(|it| it.1.is_none()));
-        assert_eq!(size.response_bytes, TARGET_RESPONSE_BYTES);
+        assert_eq!((size.response_bytes, size.is_link_slow), (TARGET_RESPONSE_BYTES, false));
         let requests = simulate_requests(&mut size, 125);
+        assert!(size.is_link_slow);
         assert!(requests[1..].iter().all(|it| it.0 < Duration::from_secs(1)), "{requests:?}");
         assert_eq!(size.get_min_hedge_delay(Instant::now() + SLOW_LATENCY_LIFETIME), None);
     }

@@ -16,6 +16,8 @@ use crate::storage::{Record, run_blocking};
 
 /// A download fails once no peer has sent a range for this long.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same on a slow link, on which the request for one large block can take 30 s.
+const SLOW_RANGE_TIMEOUT: Duration = Duration::from_secs(40);
 /// Longer than a response takes on a slow link, which a second copy would slow further.
 const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// How much longer than the fastest one a request may take. Consensus waits in the same queues.
@@ -113,7 +115,8 @@ async fn fetch_range<T>(
 ) -> Option<T> {
     let request = Request::History { height: range.end - 1, lowest_height: range.start };
     let fetch = node.fetch_with_hedge_delay(request, HEDGE_DELAY, validate);
-    let output = tokio::time::timeout(RANGE_TIMEOUT, fetch).await.ok();
+    let timeout = if node.has_slow_link() { SLOW_RANGE_TIMEOUT } else { RANGE_TIMEOUT };
+    let output = tokio::time::timeout(timeout, fetch).await.ok();
     if output.is_none() {
         tracing::warn!(chain_heights = ?range, "no peer has sent the missing archive records");
     }
