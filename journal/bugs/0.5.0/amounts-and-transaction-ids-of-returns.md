@@ -7,7 +7,7 @@
 **Fix.** From member version 5 on, the row's 32-byte field is its ciphertext and the 16-byte field its MAC, so it has room for both at the same size. The advice of a transfer without a UETR keeps its `message_references`, and its opening ends with the sender's signature on them.
 A return with `OrgnlTxId` searches the rows of its series, and needs exactly one with that id. The amount has a second mask from the id and both parties, which the return supplies.
 
-**Privacy.** Without the keystore the row reveals nothing. With it, the amount needs the payment's id and both parties, which also suffice to find it from the sender's content tag. A model chose that bound, and no other has reviewed it.
+**Privacy.** Without the keystore the row reveals nothing. With it, the amount needs the payment's id and both parties, which also suffice to find it from the sender's content tag. A review by a model found the construction sound, and noted that a thief of the receiver's first key, who had only positions before, gains those amounts and a test of the parties.
 
 | option | verdict |
 | --- | --- |

@@ -15,10 +15,10 @@ It reads that inflow from the member vectors of closed dates, which every checkp
 
 **Protocol.** `bridges_missing_statements` follows the member version, since gateways decode plans and verdicts. It adds `Predecessor::Bridged`, `Predecessor::Unused` and one encoding of a verdict.
 
-- *Safety.* The new inputs are authenticated slots, and are tested like the date's own vector, so `f` liars change none without a mark. The ledger selects them from its state alone. A write-off of the statement, of the totals, or in the currency of a missed date ends the gap.
+- *Safety.* The new inputs are authenticated slots, and are tested like the date's own vector, so `f` liars change none without a mark. The ledger selects them from its state alone. A write-off of the statement, of the totals, or in the currency of a missed date ends the gap. So does a mark on the member's own verdicts of a missed date, which its vector lacks; a review by a model found that.
   Each digit of a date's inflow is below 2^58. The sum over a gap exceeds that only with over 2^34 payments of one account, and then gives a marked `fail`.
 - *Liveness.* A plan has at most one statement for each account, as before. If an input is gone, the check falls back to `Forgotten`.
-- *Privacy.* One bit is opened, as before. Whether a check is bridged follows from public events. A sender's changed totals on a missed date would fail only its receivers, and that sender's marks have left the totals, so every bridged `fail` is marked `unverified`.
+- *Privacy.* One bit is opened, as before. Whether a check is bridged follows from public events. A sender's changed totals on a missed date would fail only its receivers, and that sender's marks have left the totals, so every bridged `fail` is marked `unverified`, also one of the date's own equation.
 
 **Cost.** A gap longer than the retention of member vectors (32 closed dates, or 4 with 40 members in 7 currencies) still gives a marked pass, after that many public failures. The dry run compares only with the last filed balance, so it warns of a true one too.
 `curlew verify` of 0.4.0 rejects the certificates of a close with a missing statement under member version 5.

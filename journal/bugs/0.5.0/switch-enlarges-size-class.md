@@ -12,6 +12,6 @@
 | Refuse it without a position | Not permanent for a payment with `allow_larger_size_class`, whose repetition would be accepted. |
 | Select the class under version 5 from the start | Refuses ordinary payments that a gateway of 0.4.0 takes. |
 
-**Cost.** The placeholder shows that one refused payment had more keys than its class; ledger nodes that saw its earlier submission would notice its absence as well. A payment with `allow_larger_size_class` is refused once too.
+**Cost.** The placeholder shows that one refused payment had more keys than its class, and its id tag lets ledger nodes link that to the retry. Those that saw its earlier submission would notice its absence as well. A payment with `allow_larger_size_class` is refused once too.
 
 **Test.** The scenario `payment_whose_candidates_exceed_its_size_class_is_refused_instead_of_enlarged`.

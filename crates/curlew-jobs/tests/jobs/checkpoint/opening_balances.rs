@@ -85,6 +85,19 @@ fn receiver_is_compared_with_its_inflows_of_the_missed_dates() {
 }
 
 #[test]
+fn statement_is_marked_if_a_missed_date_has_an_unverified_payment_of_its_member() {
+    let mut harness = Harness::start(create_config(1, 10));
+    run_day(&mut harness, 0, Some(100));
+    let positions = harness.pay([(get_group(1), 1, 10)]);
+    for auditor in harness.simulation.fixture().network.auditors() {
+        let vault = harness.simulation.get_vault(auditor);
+        vault.edit_row(positions[0], |row| row.info.is_unverified = true);
+    }
+    assert!(harness.close_day(get_group(1).date)[&get_group(1)].unverified.is_set());
+    assert_eq!(run_day(&mut harness, 2, Some(90)), (Pass, vec![Unverified]));
+}
+
+#[test]
 fn statement_is_marked_once_the_totals_of_a_missed_date_have_expired() {
     for (missed_count, expected) in [(32, Fail), (33, Pass)] {
         let mut harness = Harness::start(create_config(1, 10));

@@ -1,6 +1,8 @@
 //! The dates whose member totals the auditors hold.
 
-use curlew_messages::maintenance::checkpoint::{DailyReport, FixedTotals, Plan, Sender};
+use curlew_messages::maintenance::checkpoint::{
+    DailyReport, DailyVerdict, FixedTotals, Plan, Predecessor, Sender,
+};
 use curlew_messages::maintenance::day::Group;
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +73,7 @@ impl HeldTotals {
     }
 
     /// Records that `plan` is stored with `report`, and returns whether [`Self::list_fixed`] has
-    /// changed. It clears the `fixed_date` of a plan that has only tagged that date.
+    /// changed. It clears the `fixed_date` of a plan that has only tagged that date, and applies [`end_marked_gaps`].
     pub(super) fn finish_plan(&mut self, plan: &mut Plan, report: &DailyReport) -> bool {
         let previous = std::mem::replace(&mut self.tagged, plan.tagged_totals.clone());
         if let Some(tagged) = &mut self.tagged {
@@ -84,10 +86,22 @@ impl HeldTotals {
         self.open.extend(previous.filter(|_| plan.fixed_date.is_some()));
         let closed_index = self.open.iter().position(|it| Some(it.date) == plan.closed_date);
         if let Some(index) = closed_index {
+            end_marked_gaps(plan, report);
             self.closed.insert(0, self.open.remove(index));
             self.closed.truncate(count_retained_dates(&self.closed));
         }
         plan.fixed_date.is_some() || closed_index.is_some()
+    }
+}
+
+/// A member vector lacks the marks of its owner's payments, so it must not stand in for a missing statement
+/// whose verdicts in `report` have one.
+fn end_marked_gaps(plan: &mut Plan, report: &DailyReport) {
+    let is_marked = |it: &&DailyVerdict| it.unverified.is_set() || it.unauthenticated.is_set();
+    for verdict in report.verdicts.iter().filter(|it| it.is_statement_missing).filter(is_marked) {
+        if let Ok(index) = plan.finals.binary_search_by_key(&verdict.group, |check| check.group) {
+            plan.finals[index].predecessor = Predecessor::Forgotten;
+        }
     }
 }
 
