@@ -20,12 +20,15 @@ use crate::index::{Index, Row, Table};
 /// The keys of [`Table::Days`].
 enum Key {
     Calendar,
+    /// By version of the policy, if it keeps the daily limits.
+    KeptLimits(u64),
     /// The event that drew a checkpoint's committee, by height.
     Selection(u64),
     /// The event with a checkpoint's verdicts, by checkpoint.
     Completion(u64),
     Latest(SettlementDate),
     MissingStatements(SettlementDate),
+    WithheldVerdicts(SettlementDate),
     WrittenOffRevision(Group),
     /// By date and checkpoint. It sorts last, so a scan meets no row of another type.
     Intraday(SettlementDate, u64),
@@ -35,10 +38,12 @@ impl Key {
     fn to_bytes(&self) -> Vec<u8> {
         let (prefix, date, number) = match *self {
             Self::Calendar => (0, 0, 0),
+            Self::KeptLimits(version) => (0, 1, version),
             Self::Selection(height) => (1, 0, height),
             Self::Completion(checkpoint) => (2, 0, checkpoint),
             Self::Latest(date) => (3, date.0, 0),
             Self::MissingStatements(date) => (3, date.0, 1),
+            Self::WithheldVerdicts(date) => (3, date.0, 2),
             Self::WrittenOffRevision(Group { date, currency, member }) => {
                 let [first, second, third] = currency.0;
                 (3, date.0, u64::from_be_bytes([1, 0, 0, 0, first, second, third, member.0]))
@@ -99,6 +104,25 @@ impl Stored<'_> for WrittenOffRevision {
     const FORMAT_VERSION: u8 = 1;
 }
 
+/// The latest partial checkpoint that has withheld verdicts of a date, and their accounts.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct WithheldVerdicts {
+    pub(crate) checkpoint: u64,
+    pub(crate) accounts: Vec<Account>,
+}
+
+impl Stored<'_> for WithheldVerdicts {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// The first of the consecutive versions of the policy that have the same daily limits.
+#[derive(Serialize, Deserialize)]
+struct LimitsVersion(u64);
+
+impl Stored<'_> for LimitsVersion {
+    const FORMAT_VERSION: u8 = 1;
+}
+
 /// Returns the rows that `event`, at `event_index` of `block`, changes.
 pub(crate) fn apply_event(
     index: &Index,
@@ -139,6 +163,17 @@ pub(crate) fn apply_event(
         MaintenanceEvent::StatementsWrittenOff(statements) => (statements.iter())
             .map(|it| Key::WrittenOffRevision(it.group).build_row(&WrittenOffRevision(it.revision)))
             .collect(),
+        MaintenanceEvent::DailyLimitsKept(versions) => {
+            vec![Key::KeptLimits(*versions.end()).build_row(&LimitsVersion(*versions.start()))]
+        }
+        &MaintenanceEvent::VerdictsWithheld(checkpoint, ref groups) => {
+            let build_row = |groups: &[Group]| {
+                let accounts = groups.iter().map(|it| (it.member, it.currency)).collect();
+                Key::WithheldVerdicts(groups[0].date)
+                    .build_row(&WithheldVerdicts { checkpoint, accounts })
+            };
+            groups.chunk_by(|left, right| left.date == right.date).map(build_row).collect()
+        }
         _ => Vec::new(),
     })
 }
@@ -227,6 +262,18 @@ impl Index {
     pub fn get_written_off_revision(&self, group: Group) -> io::Result<Option<u16>> {
         let row = self.get_day_row(Key::WrittenOffRevision(group))?;
         Ok(row.map(|WrittenOffRevision(revision)| revision))
+    }
+
+    pub(crate) fn get_withheld_verdicts(
+        &self,
+        date: SettlementDate,
+    ) -> io::Result<WithheldVerdicts> {
+        Ok(self.get_day_row(Key::WithheldVerdicts(date))?.unwrap_or_default())
+    }
+
+    /// Returns the first of the consecutive versions of the policy that have the daily limits of `version`.
+    pub(crate) fn get_limits_version(&self, version: u64) -> io::Result<u64> {
+        Ok(self.get_day_row(Key::KeptLimits(version))?.map_or(version, |LimitsVersion(it)| it))
     }
 
     /// Returns the phases of all dates.

@@ -83,7 +83,7 @@ impl OpenTotals {
                 _,
                 CheckpointEvent::Started(start) | CheckpointEvent::StartedWithDisputes(start, _),
             ) => self.started = Some(OpenCheckpoint::from_start(start, member)),
-            MaintenanceEvent::Checkpointed(completion) => {
+            MaintenanceEvent::Checkpointed(completion) if !completion.is_partial() => {
                 let started =
                     self.started.take().filter(|it| it.number == completion.report.checkpoint);
                 let voters = completion.votes.iter().map(|vote| vote.auditor).collect();

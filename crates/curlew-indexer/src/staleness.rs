@@ -9,6 +9,7 @@ use curlew_messages::maintenance::day::{Calendar, Phase};
 use curlew_rules::{Account, Finality, Outcome, SettlementDate};
 
 use crate::backlog::Backlog;
+use crate::days::WithheldVerdicts;
 use crate::index::{BatchRecord, Index};
 use crate::listing::{ArchivedTerms, merge_ranges};
 use crate::policy_versions::find_adoption;
@@ -72,7 +73,9 @@ struct Checker<'a> {
     dates: Vec<SettlementDate>,
     /// The policy in force.
     policy_version: u64,
-    /// The end of a checkpoint under that policy. It has judged every date that has that policy.
+    /// The first of the latest versions that have its daily limits.
+    limits_version: u64,
+    /// The end of a checkpoint under those limits. It has judged every date that has the policy in force.
     checkpoint_end: u64,
 }
 
@@ -80,20 +83,24 @@ impl<'a> Checker<'a> {
     fn new(index: &'a Index, ages: PaymentAges) -> io::Result<Self> {
         let (calendar, policy_version) =
             (index.get_calendar()?, index.get_cursor()?.policy_version);
+        let limits_version = index.get_limits_version(policy_version)?;
         let mut dates = Vec::new();
         let mut checkpoint_end = 0;
         for (date, _) in
             index.list_date_ranges(find_first_date(&calendar), SettlementDate(u16::MAX))?
         {
             if !has_fixed_totals(calendar.get_status(date)) {
-                let verdicts = index.get_day(date)?.1.into_values();
-                let current = verdicts.filter(|it| it.policy_version == policy_version);
+                let (status, verdicts) = index.get_day(date)?;
+                // The checkpoint of a date that keeps an earlier policy skips the open dates.
+                let min_version =
+                    if status == DayStatus::CutOff { policy_version } else { limits_version };
+                let current = verdicts.into_values().filter(|it| it.policy_version >= min_version);
                 checkpoint_end =
                     current.map(|it| it.last_position + 1).fold(checkpoint_end, u64::max);
                 dates.push(date);
             }
         }
-        Ok(Self { index, ages, dates, policy_version, checkpoint_end })
+        Ok(Self { index, ages, dates, policy_version, limits_version, checkpoint_end })
     }
 
     fn check_day(&self, date: SettlementDate) -> io::Result<CheckedDay> {
@@ -106,6 +113,11 @@ impl<'a> Checker<'a> {
             {
                 stale_accounts.extend(verdicts.keys());
             }
+            let WithheldVerdicts { checkpoint, accounts } =
+                self.index.get_withheld_verdicts(date)?;
+            stale_accounts.extend(accounts.into_iter().filter(|account| {
+                verdicts.get(account).is_none_or(|verdict| verdict.checkpoint < checkpoint)
+            }));
             for (&account, verdict) in &verdicts {
                 if self.has_overdue_successor(verdict.policy_version)? {
                     stale_accounts.insert(account);
@@ -117,17 +129,21 @@ impl<'a> Checker<'a> {
         Ok(CheckedDay { status, verdicts, stale_accounts })
     }
 
-    /// Whether the policy after `policy_version`, which can have lower limits, is overdue. The index lacks
+    /// Whether the first policy with other daily limits after `policy_version` is overdue. The index lacks
     /// the policy that a date keeps from its cut-off on, so any later one counts until its totals are fixed.
     fn has_overdue_successor(&self, policy_version: u64) -> io::Result<bool> {
-        if policy_version >= self.policy_version {
+        if policy_version >= self.limits_version {
             return Ok(false);
         }
-        let time = find_adoption(self.index, policy_version + 1)?.and_then(|it| it.time);
-        Ok(self.ages.is_policy_overdue(policy_version + 1, time))
+        let mut successor = policy_version + 1;
+        while self.index.get_limits_version(successor)? < successor {
+            successor += 1;
+        }
+        let time = find_adoption(self.index, successor)?.and_then(|it| it.time);
+        Ok(self.ages.is_policy_overdue(successor, time))
     }
 
-    /// A checkpoint that judges a date judges each of its groups that has changed. It skips the dates
+    /// A checkpoint that judges a date judges or withholds each of its groups that has changed. It skips the dates
     /// that have another policy, which a date keeps from its cut-off on.
     fn find_uncovered_positions(
         &self,

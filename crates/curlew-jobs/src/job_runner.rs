@@ -74,10 +74,22 @@ fn create_task(job: Job, event: &MaintenanceEvent, open_positions: &[u64]) -> Op
             Some(Box::pin(reshare::run_job(job, (**start).clone())))
         }
         MaintenanceEvent::Checkpoint(_, CheckpointEvent::Started(start)) => {
-            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), Vec::new())))
+            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), Vec::new(), None)))
         }
         MaintenanceEvent::Checkpoint(_, CheckpointEvent::StartedWithDisputes(start, disputed)) => {
-            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), disputed.iter().collect())))
+            Some(Box::pin(checkpoint::run_job(
+                job,
+                (**start).clone(),
+                disputed.iter().collect(),
+                None,
+            )))
+        }
+        MaintenanceEvent::Checkpoint(
+            _,
+            CheckpointEvent::StartedPartial(start, disputed, counts),
+        ) => {
+            let (disputed, row_counts) = (disputed.iter().collect(), Some(counts.clone()));
+            Some(Box::pin(checkpoint::run_job(job, (**start).clone(), disputed, row_counts)))
         }
         MaintenanceEvent::Reaudit(_, ReauditEvent::Started(start)) => {
             Some(Box::pin(reaudit::run_job(job, (**start).clone(), JobOptions::default())))

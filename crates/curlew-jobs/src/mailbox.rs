@@ -36,7 +36,7 @@ pub(crate) struct Mailbox {
 impl Mailbox {
     /// Raises every sender's budget by `byte_count` until `job` is over.
     pub(crate) fn reserve_bytes(&mut self, job: JobId, byte_count: usize) {
-        self.reserved_bytes.insert(job, byte_count);
+        *self.reserved_bytes.entry(job).or_default() += byte_count;
     }
 
     /// Adds a fragment, and returns whether it completes a message. Duplicates are dropped. So is one that

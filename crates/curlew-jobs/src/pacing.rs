@@ -11,6 +11,7 @@ use std::task::Poll;
 use curlew_messages::genesis::AuditorId;
 
 use crate::job::Job;
+use crate::send_window::WINDOW_BYTES;
 
 /// A scan pauses after at most this many positions. A vault chunk at a slice boundary is read twice,
 /// so shorter slices cost more.
@@ -82,9 +83,13 @@ impl PacedSender<'_> {
     pub(crate) async fn send_messages(
         &mut self,
         round: u32,
-        messages: BTreeMap<AuditorId, Vec<u8>>,
+        mut messages: BTreeMap<AuditorId, Vec<u8>>,
     ) {
         let job = self.pacer.job;
+        // The recipient's acknowledgements pace a message that exceeds the window.
+        for (peer, message) in messages.extract_if(.., |_, it| it.len() as u64 > WINDOW_BYTES) {
+            job.send(peer, round, message);
+        }
         let mut queues: VecDeque<_> = (messages.into_iter())
             .map(|(peer, message)| (peer, job.split_message(round, message.into())))
             .collect();

@@ -11,7 +11,7 @@ use curlew_messages::maintenance::JobId;
 use curlew_messages::message::JobFragment;
 
 /// An eighth of a connection's queue.
-const WINDOW_BYTES: u64 = 8 << 20;
+pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
 /// A multiple of the length of a fragment.
 const ACKNOWLEDGEMENT_INTERVAL_BYTES: u64 = WINDOW_BYTES / 4;
 /// An empty fragment of a round with this bit acknowledges the message of that round up to its offset.

@@ -91,6 +91,10 @@ impl Governance {
         self.in_force.as_ref().map(|(policy, content)| (*policy, content))
     }
 
+    pub(crate) fn daily_limits(&self) -> Option<Digest> {
+        self.daily_limits
+    }
+
     /// Gives the policy the members of `network`. It runs at the start of a block, so every transaction
     /// is ordered under a policy that agrees with the roster.
     pub(crate) fn update_members(&mut self, network: &Network, now: Instant) {

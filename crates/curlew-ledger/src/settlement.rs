@@ -25,6 +25,7 @@ impl State {
             now: self.now,
             proposer: self.get_latest_proposer(),
             policy: self.governance.policy().map(|(policy, _)| policy),
+            daily_limits: self.governance.daily_limits(),
             rule_versions: self.governance.rule_versions(),
             next_position: self.next_position,
             first_voidable_position: self.voids.get_first_voidable_position(),

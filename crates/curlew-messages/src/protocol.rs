@@ -245,6 +245,14 @@ define_protocol_config! {
     keeps_dealer_exclusions: bool = false, V4 => true;
     /// If no single firm explains why the runs disagree, the committee names the holders of the inconsistent rows.
     locates_inconsistent_holders: bool = false, V5 => true;
+    /// An attempt at a checkpoint takes the payments up to its start, also if it is a retry.
+    extends_checkpoint_retries: bool = false, V5 => true;
+    /// A policy with the daily limits of its predecessor causes no new daily verdicts. It follows the member version.
+    keeps_daily_verdicts: bool = false, V5 => true;
+    /// While a checkpoint is blocked, partial ones judge the groups whose rows can be folded. It follows the member version.
+    has_partial_checkpoints: bool = false, V5 => true;
+    /// The most partitions among which a committee divides its comparisons. Each takes about 60 MB.
+    max_comparison_partition_count: usize = 1, V5 => 16;
 
     // Resharing.
 

@@ -27,7 +27,7 @@ impl<E: Exchange> Session<E> {
         self.open_zero_tests(&tests).await
     }
 
-    /// Opens whether each of `tests`, which are of this session, is of zeros, in 1 round.
+    /// Opens whether each of `tests`, which are of this session or a joined one, is of zeros, in 1 round.
     pub async fn open_zero_tests(&mut self, tests: &Lanes<ZeroTest>) -> Opened<bool> {
         open_shares(&mut self.mesh, &tests.map(|test| test.0)).await.map(|&it| it == Element::ZERO)
     }

@@ -40,3 +40,4 @@ pub use opening::Opened;
 pub use partitions::{PartitionExchange, run_partitions};
 pub use session::Session;
 pub use share::{Field, Product, Share};
+pub use wide::MAX_PASS_LENGTH;

@@ -129,6 +129,22 @@ impl<E: Exchange> Mesh<E> {
         })
     }
 
+    /// Returns this mesh over `exchange`, with the aborts and the silent peers of the `others` too.
+    pub fn join<Next: Exchange<Peer = E::Peer>>(
+        mut self,
+        others: impl Iterator<Item = Self>,
+        exchange: Next,
+    ) -> Mesh<Next> {
+        for other in others {
+            self.responsive_peers.retain(|peer| other.responsive_peers.contains(peer));
+            for (lane, other) in self.lanes.iter_mut().zip(other.lanes) {
+                lane.abort = lane.abort.or(other.abort);
+            }
+        }
+        let Self { own_peer, peers, responsive_peers, first_unresponsive_peers, lanes, .. } = self;
+        Mesh { exchange, own_peer, peers, responsive_peers, first_unresponsive_peers, lanes }
+    }
+
     pub fn peer_count(&self) -> usize {
         self.peers.len()
     }

@@ -60,6 +60,22 @@ impl<E: Exchange> Session<E> {
         self.mac_keys = self.generate_random(|_| 1).await.items().to_vec();
     }
 
+    /// Continues the first of `sessions`, which have the same committees, over `exchange`. A lane has aborted,
+    /// and a peer is silent, if that holds in any of them. Their [`ZeroTest`](crate::ZeroTest)s can then be opened
+    /// together.
+    ///
+    /// # Panics
+    /// If `sessions` is empty.
+    pub fn join<Other: Exchange<Peer = E::Peer>>(
+        sessions: Vec<Session<Other>>,
+        exchange: E,
+    ) -> Self {
+        let mut sessions = sessions.into_iter();
+        let Session { mesh, dealer, mac_keys, check_sums } = sessions.next().expect("a session");
+        let mesh = mesh.join(sessions.map(|session| session.mesh), exchange);
+        Self { mesh, dealer, mac_keys, check_sums }
+    }
+
     /// The number of lanes.
     pub fn lane_count(&self) -> usize {
         self.mesh.lanes.len()

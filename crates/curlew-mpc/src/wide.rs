@@ -10,11 +10,12 @@ mod coins;
 mod king;
 mod truncation;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use curlew_crypto::Element;
 
 use self::coins::Coins;
+pub use self::truncation::MAX_PASS_LENGTH;
 use crate::mesh::take_words;
 use crate::opening::open_shares;
 use crate::{Exchange, Lanes, Session, ZeroTest};
@@ -23,7 +24,7 @@ use crate::{Exchange, Lanes, Session, ZeroTest};
 const LANE: usize = 0;
 
 /// One share for each of the values that are processed together.
-type Column = Rc<[Element]>;
+type Column = Arc<[Element]>;
 
 /// Pairs of columns of one length, which stand for the sum of their elementwise products.
 type Terms = Vec<[Column; 2]>;

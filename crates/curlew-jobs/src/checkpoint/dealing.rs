@@ -65,6 +65,11 @@ pub(super) fn deal_sums(
     deal_words(&Vec::from_iter(is_used.iter().copied().map(u8::from)), &secrets, seeds)
 }
 
+/// Whether a `message` that [`read_sums`] has accepted has shares of `slot`.
+pub(super) fn has_term(message: &[u8], slot: usize) -> bool {
+    message[slot] != 0
+}
+
 /// Decodes a `message` of [`deal_sums`] to `seat`, and calls `visit` with the first index and the
 /// shares of each used slot. Returns `None`, without any call, if the message is malformed.
 pub(super) fn read_sums(

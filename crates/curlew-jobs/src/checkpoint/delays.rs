@@ -37,14 +37,26 @@ pub(super) struct DelayBudget {
     /// Uniform latency causes no delay, and uniform jitter lowers this on average.
     excess_ms: RefCell<Vec<BTreeMap<AuditorId, i64>>>,
     has_outlier: Cell<bool>,
+    /// Whether an outlier makes all further messages take a second path.
+    may_duplicate: bool,
 }
 
 impl DelayBudget {
     /// Each of `session_count` sessions has its own excess, because one slow link delays all at the same time.
-    pub(super) fn new(members: &[AuditorId], budget_ms: u64, session_count: usize) -> Self {
+    pub(super) fn new(
+        members: &[AuditorId],
+        budget_ms: u64,
+        session_count: usize,
+        may_duplicate: bool,
+    ) -> Self {
         let excess_ms = vec![members.iter().map(|&member| (member, 0)).collect(); session_count];
         let budget_ms = budget_ms.try_into().unwrap_or(i64::MAX);
-        Self { budget_ms, excess_ms: excess_ms.into(), has_outlier: Cell::new(false) }
+        Self {
+            budget_ms,
+            excess_ms: excess_ms.into(),
+            has_outlier: Cell::new(false),
+            may_duplicate,
+        }
     }
 
     /// Returns the output of `computation`, or cancels it once the budget is exceeded and returns the
@@ -166,7 +178,7 @@ impl Exchange for BudgetedExchange<'_> {
             message.reserve_exact(REPORT_BYTES);
             message.extend_from_slice(trailer.as_flattened());
         }
-        if self.budget.has_outlier.get() {
+        if self.budget.may_duplicate && self.budget.has_outlier.get() {
             self.exchange.start_duplication();
         }
         let mut messages = self.exchange.exchange(outgoing, expected).await;
@@ -196,7 +208,7 @@ mod tests {
     /// Member 0 lies. For `round_count` rounds it repeats the two `choices`, each of which selects its
     /// victims and its report. Returns its excess and the time that the slowest honest member has lost.
     fn simulate_liar(choices: [(u16, Straggler); 2], round_count: usize) -> (i64, i64) {
-        let budget = DelayBudget::new(&Vec::from_iter((0..7).map(AuditorId)), u64::MAX, 1);
+        let budget = DelayBudget::new(&Vec::from_iter((0..7).map(AuditorId)), u64::MAX, 1, true);
         let session_index = 0;
         let (mut send_times_ms, mut previous_reports) = ([0u16; 7], Reports::new());
         for (victim_mask, report) in choices.into_iter().cycle().take(round_count) {

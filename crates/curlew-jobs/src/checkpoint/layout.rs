@@ -4,7 +4,8 @@
 //! payments by counterparty, the four parts of each statement, then each copied member vector. A group's
 //! totals, each part and each member vector are followed by their authenticator. The last element of
 //! every slot but the first counts its unverified rows in the real word, and those with
-//! [`Provenance::FewHolders`] in the imaginary word.
+//! [`Provenance::FewHolders`] in the imaginary word. In a partial checkpoint, the high bits of the real word
+//! count all its rows.
 //!
 //! A group has as many totals as its widest flow has entries. A flow or a row of totals from before a
 //! member joined is narrower, and adds nothing to the others.
@@ -34,8 +35,14 @@ const PART_LENGTH: usize = 2;
 /// What one part of a statement adds to [`ROW_COUNT_SLOT`].
 const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
 
+/// What each row of a partial checkpoint adds to the last element of its slot. It exceeds the rows of any
+/// range, and its square is below the modulus.
+const ROW_WEIGHT: u64 = 1 << 30;
+
 pub(super) struct Layout<'a> {
     pub(super) plan: &'a Plan,
+    /// For a partial checkpoint, the number of input rows of each group with payments.
+    row_counts: Option<Vec<u64>>,
     /// The first transaction that the input totals do not include.
     flow_start: u64,
     /// The index of the first element of each slot, then the number of elements.
@@ -43,7 +50,7 @@ pub(super) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn new(start: &'a Start) -> Self {
+    pub(super) fn new(start: &'a Start, row_counts: Option<Vec<u64>>) -> Self {
         let plan = &start.plan;
         let vectors = plan.list_member_vectors().take(count_vectors(&plan.copied_totals));
         let lengths = (plan.payment_counts.iter())
@@ -52,7 +59,24 @@ impl<'a> Layout<'a> {
             .chain(vectors.map(|(fixed, member)| fixed.count_elements(member)));
         let mut offsets = vec![0, 1];
         lengths.for_each(|length| offsets.push(offsets[offsets.len() - 1] + length + 1));
-        Self { plan, flow_start: start.inputs.flows.start, offsets }
+        Self { plan, row_counts, flow_start: start.inputs.flows.start, offsets }
+    }
+
+    pub(super) fn is_partial(&self) -> bool {
+        self.row_counts.is_some()
+    }
+
+    /// Returns whether `slot` has an unverified row and whether it lacks a row, from the opened real word
+    /// of its last element.
+    pub(super) fn decode_counts(&self, slot: usize, counts: Element) -> (bool, bool) {
+        match self.row_counts.as_ref().zip(slot.checked_sub(1)) {
+            Some((row_counts, index)) => {
+                let (row_count, unverified_count) =
+                    (counts.value() / ROW_WEIGHT, counts.value() % ROW_WEIGHT);
+                (unverified_count > 0, row_count != row_counts[index])
+            }
+            None => (counts != Element::ZERO, false),
+        }
     }
 
     pub(super) fn slot_count(&self) -> usize {
@@ -219,6 +243,9 @@ impl<'a> Layout<'a> {
                 slot
             }
         };
+        if self.is_partial() {
+            add(self.get_unverified_index(slot), &[Element::new(ROW_WEIGHT).into()]);
+        }
         let has_few_holders = info.provenance == Provenance::FewHolders;
         if info.is_unverified || has_few_holders {
             let counts = Extension::new(info.is_unverified.into(), has_few_holders.into());

@@ -55,10 +55,15 @@ pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
 }
 
 /// Takes part in one attempt, as a participant and, if drawn, as a committee member. The `disputed`
-/// positions ascend.
-pub(crate) async fn run_job(job: Job, start: Start, disputed: Vec<u64>) -> io::Result<()> {
+/// positions ascend. `row_counts` are those of [`CheckpointEvent::StartedPartial`].
+pub(crate) async fn run_job(
+    job: Job,
+    start: Start,
+    disputed: Vec<u64>,
+    row_counts: Option<Vec<u64>>,
+) -> io::Result<()> {
     let post = |post| job.post(PostBody::Checkpoint(post));
-    let layout = &Layout::new(&start);
+    let layout = &Layout::new(&start, row_counts);
     // Unlike other jobs, a checkpoint cannot be divided to fit a fixed budget.
     let dealing_bytes = layout.element_count() * size_of::<Extension>();
     job.shared.borrow_mut().mailbox.reserve_bytes(job.id, dealing_bytes);

@@ -21,19 +21,25 @@ use crate::vault::Provenance;
 type Digits = [Element; INTEGER_LIMB_COUNT];
 
 /// By slot, the secret result of [`prepare_exposure_tests`].
-type Breaches = BTreeMap<usize, ZeroTest>;
+pub(super) type Breaches = BTreeMap<usize, ZeroTest>;
 
-/// Compares the totals of the plan's subjects with their limits. It reveals nothing, so `shares` need not be
+/// Returns the subjects whose totals are compared with their limits, each with its slot.
+pub(super) fn list_compared_groups(layout: &Layout<'_>) -> Vec<(Group, usize)> {
+    let subjects = layout.plan.list_subjects().filter(|&group| !layout.plan.is_written_off(group));
+    subjects.filter_map(|group| Some((group, layout.find_payment_slot(group)?))).collect()
+}
+
+/// Compares the totals of `groups` with their limits. It reveals nothing, so `shares` need not be
 /// verified yet.
 pub(super) async fn compare_totals<E: Exchange>(
     session: &mut Session<E>,
     layout: &Layout<'_>,
     shares: &[Extension],
     policy: &Policy,
+    groups: &[(Group, usize)],
 ) -> Breaches {
     let (mut slots, mut totals, mut limits) = (Vec::new(), Vec::new(), Vec::new());
-    for group in layout.plan.list_subjects().filter(|&group| !layout.plan.is_written_off(group)) {
-        let Some(slot) = layout.find_payment_slot(group) else { continue };
+    for &(group, slot) in groups {
         slots.push(slot);
         totals.extend_from_slice(layout.get_totals(shares, slot));
         limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
@@ -63,6 +69,8 @@ pub(super) struct Totals<'a> {
     shares: &'a [Extension],
     /// By slot, whether one of its rows is unverified.
     pub(super) is_unverified: Vec<bool>,
+    /// By slot, whether a partial checkpoint lacks one of its rows.
+    is_withheld: Vec<bool>,
     /// By slot, the provenance of the row that stores it.
     pub(super) provenances: Vec<Provenance>,
     /// The slots whose owners fail the rules that read them, without an evaluation.
@@ -70,20 +78,25 @@ pub(super) struct Totals<'a> {
 }
 
 impl<'a> Totals<'a> {
-    /// `counts` are those of [`open_unverified_counts`].
+    /// `counts` are those of [`open_unverified_counts`]. `has_quorum` says by slot whether 4 firms have dealt a term.
     pub(super) fn new(
         layout: &'a Layout<'a>,
         shares: &'a [Extension],
         counts: &[Extension],
+        has_quorum: &[bool],
         unauthenticated_slots: BTreeSet<usize>,
     ) -> Self {
-        let is_unverified = counts.iter().map(|count| count.real != Element::ZERO).collect();
+        let decode_counts = |(slot, counts): (usize, &Extension)| {
+            let (is_unverified, lacks_row) = layout.decode_counts(slot, counts.real);
+            (is_unverified, lacks_row || !has_quorum[slot])
+        };
+        let (is_unverified, is_withheld) = counts.iter().enumerate().map(decode_counts).unzip();
         let to_provenance = |count: &Extension| match count.imaginary == Element::ZERO {
             true => Provenance::Original,
             false => Provenance::FewHolders,
         };
         let provenances = counts.iter().map(to_provenance).collect();
-        Self { layout, shares, is_unverified, provenances, unauthenticated_slots }
+        Self { layout, shares, is_unverified, is_withheld, provenances, unauthenticated_slots }
     }
 
     /// Returns the outcome of each subject of the plan, from the results of the two rules.
@@ -94,14 +107,21 @@ impl<'a> Totals<'a> {
     ) -> DailyOutcomes {
         let plan = self.layout.plan;
         let exposures = plan.list_subjects().zip(exposures).map(|(group, is_pass)| {
-            self.create_outcome(is_pass, self.layout.find_payment_slot(group))
+            let slot = self.layout.find_payment_slot(group);
+            let is_withheld =
+                slot.is_some_and(|it| self.is_withheld[it]) && !plan.is_written_off(group);
+            (self.create_outcome(is_pass, slot), is_withheld)
         });
         let conservations = (plan.finals.iter().zip(conservations))
             .map(|(check, is_pass)| self.create_conservation_outcome(check, is_pass));
         let conservations =
             repeat_n(RuleOutcome::default(), plan.intraday.len()).chain(conservations);
         (exposures.zip(conservations))
-            .map(|(exposure, conservation)| SubjectOutcome { exposure, conservation })
+            .map(|((exposure, is_withheld), conservation)| SubjectOutcome {
+                exposure,
+                conservation,
+                is_withheld,
+            })
             .collect()
     }
 
@@ -226,7 +246,8 @@ impl<'a> Totals<'a> {
     /// Returns the slot of the totals of `group`, if they are authenticated and lack no payment.
     fn find_complete_slot(&self, group: Group) -> Option<usize> {
         let slot = self.layout.find_payment_slot(group)?;
-        (self.is_authenticated(slot) && !self.layout.plan.is_written_off(group)).then_some(slot)
+        let lacks_payment = self.is_withheld[slot] || self.layout.plan.is_written_off(group);
+        (self.is_authenticated(slot) && !lacks_payment).then_some(slot)
     }
 
     fn is_authenticated(&self, slot: usize) -> bool {

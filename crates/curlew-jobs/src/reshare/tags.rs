@@ -23,6 +23,8 @@ use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 
 /// What each round adds to the timeout of the whole computation.
 const ROUND_ALLOWANCE_MS: u64 = 250;
+/// A check of so few rows sends second copies from its start, since one outlier can use up its timeout.
+const MAX_DUPLICATED_ROW_COUNT: usize = 64;
 
 /// The shares of an authenticated vector, and of its authenticator.
 type TaggedVector<'a> = (Cow<'a, [Element]>, Extension);
@@ -85,7 +87,10 @@ pub(super) async fn check_tags(
     let has_candidates = !assignment.omitted.is_empty();
     let timeout_ms = assignment.plan.receive_timeout_ms;
     let mut exchange = JobExchange::with_total_timeout(job, timeout_ms, ROUND_ALLOWANCE_MS);
-    exchange.duplicate_after_outlier();
+    match rows.len() <= MAX_DUPLICATED_ROW_COUNT {
+        true => exchange.start_duplication(),
+        false => exchange.duplicate_after_outlier(),
+    }
     exchange.skip_to_round(FIRST_TAG_ROUND);
     let (candidates, silent_peers) = match has_candidates {
         true => compute_candidates(job, assignment, &mut exchange, rows).await,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use curlew_crypto::THRESHOLD;
+use curlew_crypto::{Digest, THRESHOLD};
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::RuleVersion;
@@ -54,6 +54,8 @@ pub(crate) struct MainPath<'a> {
     /// The proposer of the block at `now`.
     pub(crate) proposer: u16,
     pub(crate) policy: Option<PolicyId>,
+    /// The digest of the daily limits of `policy`.
+    pub(crate) daily_limits: Option<Digest>,
     pub(crate) rule_versions: RuleVersions,
     /// The position that the next transaction gets.
     pub(crate) next_position: u64,

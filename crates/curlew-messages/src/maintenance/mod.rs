@@ -21,7 +21,7 @@ mod share_digest;
 mod write_off;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use curlew_crypto::Digest;
 use curlew_rules::PolicyDifference;
@@ -148,6 +148,11 @@ pub enum MaintenanceEvent {
     VaultQueried(JobId, Box<VaultQuery>),
     /// The auditor must not run on the disk of this report, which lacks its latest shares.
     DiskRefused(DiskReport),
+    /// These versions of the policy, of which the last is new, have the same daily limits. A `daily_exposure`
+    /// verdict under one of them holds under all.
+    DailyLimitsKept(RangeInclusive<u64>),
+    /// The partial checkpoint with this number has no verdicts for these groups, although they have changed.
+    VerdictsWithheld(u64, Vec<day::Group>),
 }
 
 impl MaintenanceEvent {

@@ -7,7 +7,7 @@
 //! r, the next claim is `<f(r), g(r)> = h(r)`. If a claim is false, so is the next one, unless r is
 //! one of 2k - 1 elements of the extension field.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{Element, Extension, Secret};
@@ -138,7 +138,7 @@ impl Claim {
 }
 
 fn find_start(starts: &[(&Column, usize)], column: &Column) -> Option<usize> {
-    starts.iter().find(|(other, _)| Rc::ptr_eq(other, column)).map(|&(_, start)| start)
+    starts.iter().find(|(other, _)| Arc::ptr_eq(other, column)).map(|&(_, start)| start)
 }
 
 /// Replaces the first block of `length` `elements` by the sum of `block_i * factor^i`.

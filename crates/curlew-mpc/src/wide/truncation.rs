@@ -9,7 +9,7 @@ use crate::comparison::{MASK_BIT_COUNT, MAX_MAGNITUDE_BIT_COUNT, Masked, OFFSET,
 
 /// The most values that are truncated at once. It bounds a message to about 3 MB, and the memory
 /// to about 60 MB.
-const MAX_PASS_LENGTH: usize = 1 << 14;
+pub const MAX_PASS_LENGTH: usize = 1 << 14;
 
 impl<E: Exchange> WideLane<'_, E> {
     /// Returns unchecked shares of floor(value / 2^`bit_count`) for each of `values`, which are in

@@ -319,7 +319,8 @@ impl Harness {
                 MaintenanceEvent::Checkpoint(
                     job,
                     CheckpointEvent::Started(start)
-                    | CheckpointEvent::StartedWithDisputes(start, _),
+                    | CheckpointEvent::StartedWithDisputes(start, _)
+                    | CheckpointEvent::StartedPartial(start, ..),
                 ) => {
                     let slot_count = 1
                         + start.plan.payments.len()

@@ -92,8 +92,7 @@ fn breach_shows_within_sixty_seconds_at_peak_load_with_a_void_window_and_a_tampe
 }
 
 #[test]
-#[should_panic(expected = "max_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_at_peak_load_with_a_void_window_and_two_lies() {
+fn breach_shows_within_sixty_seconds_at_peak_load_with_a_void_window_and_two_lies() {
     let mut harness = start_at_peak_load(0);
     let attempts = harness.attempts.clone();
     // The liar is silent on the first committee, and changes its dealings from the second checkpoint on.

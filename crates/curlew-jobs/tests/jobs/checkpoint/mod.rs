@@ -24,6 +24,7 @@ mod moved_inputs;
 mod omissions;
 mod opening_balances;
 mod owed_statements;
+mod partial_checkpoints;
 mod partial_write_offs;
 mod phases;
 mod progress;

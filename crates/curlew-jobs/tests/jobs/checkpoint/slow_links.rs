@@ -46,10 +46,8 @@ fn breach_shows_within_sixty_seconds_despite_a_crash_a_cut_off_and_a_new_policy(
     sweep_seeds(&[0, 1], |seed| assert_breach_is_timely(seed, 60));
 }
 
-/// The test ends at the first late seed. With a `max_link_delay_ms` of 150, that takes hundreds of seeds.
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
+fn breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers() {
     (0..200).for_each(|seed| assert_breach_is_timely(seed, 170));
 }
 

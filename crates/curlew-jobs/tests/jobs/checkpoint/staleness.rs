@@ -9,7 +9,7 @@ use curlew_indexer::staleness::list_stale_days;
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::day::{Group, WallTime};
 use curlew_messages::maintenance::{Motion, Schedule};
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::{MemberId, Policy, ScreeningKey, SettlementDate, SizeClass};
 use curlew_sim::{Config, Fault};
 
 use super::harness::*;
@@ -147,6 +147,43 @@ fn pass_is_stale_once_a_later_policy_is_overdue() {
     assert_eq!(read_exposures(&harness, DATE), [Pass, Pass]);
     // The first policy that no checkpoint covers decides.
     harness.set_policy(create_policy(harness.count_members(), &[EUR], DAILY_LIMIT - 2));
+    harness.run_for(15_000);
+    assert_eq!(read_exposures(&harness, DATE), [Stale, Stale]);
+    harness.simulation.end_fault(outage);
+    harness.wait_until(|it| read_exposures(it, DATE) == [Fail, Pass]);
+}
+
+#[test]
+fn new_sanctions_list_causes_no_verdict_and_no_stale_pass() {
+    let mut harness = Harness::start(create_config(1, 10));
+    harness.simulation.attest_time(WallTime::from_date(DATE, 0));
+    harness.pay([(GROUP, 1, DAILY_LIMIT), (get_group(1), 0, 1)]);
+    harness.run_checkpoint();
+    let (member_count, first_index) = (harness.count_members(), harness.reports.len());
+    let set_policy = |harness: &mut Harness, daily_limit, key: &str| {
+        let rows = create_policy(member_count, &[EUR], daily_limit).limit_rows().to_vec();
+        let keys = [ScreeningKey::from_identifier(key)];
+        harness.set_policy(Policy::new(member_count, rows, keys, SizeClass::Two).unwrap());
+    };
+    let list_subjects = |harness: &Harness| {
+        let verdicts = harness.reports[first_index..].iter().flat_map(|report| &report.verdicts);
+        Vec::from_iter(verdicts.map(|verdict| verdict.group.member.0))
+    };
+    set_policy(&mut harness, DAILY_LIMIT, "LISTED-1");
+    harness.run_for(70_000);
+    assert_eq!(read_exposures(&harness, DATE), [Pass, Pass]);
+    harness.pay([(get_group(1), 0, 1)]);
+    set_policy(&mut harness, DAILY_LIMIT, "LISTED-2");
+    harness.run_for(70_000);
+    assert_eq!(list_subjects(&harness), [1]);
+
+    // A list that follows other limits does not hide them.
+    let auditors = Vec::from_iter(harness.simulation.network().auditors());
+    let outage = crash_auditors(&mut harness.simulation, &auditors);
+    set_policy(&mut harness, DAILY_LIMIT - 1, "LISTED-2");
+    set_policy(&mut harness, DAILY_LIMIT - 1, "LISTED-3");
+    harness.run_for(45_000);
+    assert_eq!(read_exposures(&harness, DATE), [Pass, Pass]);
     harness.run_for(15_000);
     assert_eq!(read_exposures(&harness, DATE), [Stale, Stale]);
     harness.simulation.end_fault(outage);

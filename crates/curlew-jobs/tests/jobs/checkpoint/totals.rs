@@ -253,10 +253,12 @@ fn dealing_beyond_the_usual_mailbox_budget_costs_no_attempt() {
     let (mut acknowledged_offsets, max_offset) = (BTreeMap::new(), Rc::new(Cell::new(0)));
     let sent_offset = max_offset.clone();
     harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
+        // An acknowledgement has the round of its message, with this bit.
+        let message = (fragment.job, fragment.round | 1 << 29);
         if fragment.bytes.is_empty() && fragment.offset > 0 {
-            acknowledged_offsets.insert((fragment.job, recipient, sender), fragment.offset);
+            acknowledged_offsets.insert((message, recipient, sender), fragment.offset);
         } else {
-            let acknowledged = acknowledged_offsets.get(&(fragment.job, sender, recipient));
+            let acknowledged = acknowledged_offsets.get(&(message, sender, recipient));
             assert!(fragment.offset < acknowledged.unwrap_or(&0) + (8 << 20));
             sent_offset.set(sent_offset.get().max(fragment.offset));
         }

@@ -60,7 +60,7 @@ pub(super) enum Outcome {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt {
-    plan: Plan,
+    pub(super) plan: Plan,
     /// The number of earlier attempts at the checkpoint.
     index: u32,
     /// The first failure in the fault table that excludes a dealer.
@@ -79,6 +79,8 @@ pub(super) struct Attempt {
     failures: BTreeMap<AuditorId, Failure>,
     /// When the first abort or the sixth matching vote arrived.
     decided_ms: Option<u64>,
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) is_partial: bool,
 }
 
 impl JobProtocol for Attempt {
@@ -116,10 +118,11 @@ impl JobProtocol for Attempt {
                 if round.is_awaited(auditor) =>
             {
                 let vote = DailyVote { auditor, signature };
-                let is_valid = self.plan.create_report(&outcomes).is_some_and(|report| {
-                    let digest = report.compute_digest(context.network, job);
-                    vote.verify(context.network, digest).is_ok()
-                });
+                let is_valid =
+                    self.plan.create_report(&outcomes, self.is_partial).is_some_and(|report| {
+                        let digest = report.compute_digest(context.network, job);
+                        vote.verify(context.network, digest).is_ok()
+                    });
                 return round.add_post(now, auditor, is_valid.then_some((outcomes, vote)));
             }
             (Step::Freezing(round), CheckpointPost::Abort(failure))
@@ -179,7 +182,7 @@ impl JobProtocol for Attempt {
                     return Some(Transition::End(Outcome::Failed));
                 }
                 let missing_holders = confirm_missing_holders(context, &round.posts);
-                if missing_holders != MissingHolders::default() {
+                if missing_holders != MissingHolders::default() && !self.is_partial {
                     return Some(Transition::End(Outcome::MissingHolders(missing_holders)));
                 }
                 (
@@ -208,7 +211,8 @@ impl JobProtocol for Attempt {
                 }
                 let mut posts = round.posts.clone();
                 posts.retain(|&id, _| !context.jobs.has_lost_rows(job.id, id, self.draw_height));
-                let stored = count_votes(&self.plan, &self.list_members(context), &posts);
+                let stored =
+                    count_votes(&self.plan, self.is_partial, &self.list_members(context), &posts);
                 if is_over {
                     let outcome = stored.unwrap_or_else(|| self.record_failure(context));
                     return Some(Transition::End(outcome));
@@ -224,13 +228,15 @@ impl JobProtocol for Attempt {
 }
 
 impl Attempt {
-    /// Returns the attempt at `index` as `job`, with the event that starts it.
+    /// Returns the attempt at `index` as `job`, with the event that starts it. A partial checkpoint has
+    /// `row_counts`.
     pub(super) fn start(
         context: &Context<'_>,
         job: JobId,
         index: u32,
         first_failure_index: u64,
         start: Start,
+        row_counts: Option<Vec<u64>>,
         resharing: &Resharing,
     ) -> (Self, MaintenanceEvent) {
         let receive_timeout_ms = start.receive_timeout_ms;
@@ -249,11 +255,13 @@ impl Attempt {
             draw_beacon: None,
             failures: BTreeMap::new(),
             decided_ms: None,
+            is_partial: row_counts.is_some(),
         };
         let disputed = resharing.list_disputed_positions(start.inputs.flows.clone());
-        let event = match disputed.is_empty() {
-            true => CheckpointEvent::Started(Box::new(start)),
-            false => CheckpointEvent::StartedWithDisputes(Box::new(start), disputed),
+        let event = match row_counts {
+            Some(counts) => CheckpointEvent::StartedPartial(Box::new(start), disputed, counts),
+            None if disputed.is_empty() => CheckpointEvent::Started(Box::new(start)),
+            None => CheckpointEvent::StartedWithDisputes(Box::new(start), disputed),
         };
         (attempt, MaintenanceEvent::Checkpoint(job, event))
     }
@@ -362,6 +370,7 @@ fn confirm_missing_holders(
 /// new totals need 6 holders, so that the next checkpoint can avoid any two firms.
 fn count_votes(
     plan: &Plan,
+    is_partial: bool,
     members: &[AuditorId],
     posts: &BTreeMap<AuditorId, Option<(DailyOutcomes, DailyVote)>>,
 ) -> Option<Outcome> {
@@ -370,7 +379,9 @@ fn count_votes(
         let votes: Vec<_> = matching.map(|&(_, vote)| vote).collect();
         let has_voted = |member: &AuditorId| votes.iter().any(|vote| vote.auditor == *member);
         let missing = members.iter().copied().find(|member| !has_voted(member));
-        let report = plan.create_report(outcomes).filter(|_| votes.len() >= ACCEPTANCE_QUORUM)?;
+        let report = plan
+            .create_report(outcomes, is_partial)
+            .filter(|_| votes.len() >= ACCEPTANCE_QUORUM)?;
         Some(Outcome::Stored { report, votes, missing })
     })
 }

@@ -25,6 +25,10 @@ pub(super) struct CorruptionRepairs {
 }
 
 impl CorruptionRepairs {
+    pub(super) fn has_request(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
     pub(super) fn record_inconsistent_runs(
         &mut self,
         context: &Context<'_>,

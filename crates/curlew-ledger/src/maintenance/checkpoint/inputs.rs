@@ -8,6 +8,7 @@ use curlew_messages::maintenance::checkpoint::Inputs;
 use curlew_messages::maintenance::{MaintenanceEvent, PositionSet};
 use serde::{Deserialize, Serialize};
 
+use super::windows::Boundary;
 use super::{Base, Checkpoints, EXCLUSIVE_ATTEMPT_COUNT, Task};
 use crate::maintenance::Context;
 use crate::maintenance::day::Days;
@@ -53,7 +54,12 @@ impl Checkpoints {
     }
 
     pub(in crate::maintenance) fn get_inputs(&self, uses_fallback: bool) -> Inputs {
-        let (Base { totals, end: start }, end) = (self.get_base(uses_fallback), self.windows.start);
+        self.select_inputs(self.get_base(uses_fallback), self.windows.start)
+    }
+
+    /// Returns the totals of `base`, and the flows from there to `end`.
+    pub(super) fn select_inputs(&self, base: &Base, end: Boundary) -> Inputs {
+        let Base { totals, end: start } = base;
         let flows = start.position..end.position;
         let flow_count = (end.well_formed_count - start.well_formed_count)
             .saturating_sub(self.skipped.written_off.range(flows.clone()).count() as u64);
@@ -103,9 +109,12 @@ impl Checkpoints {
         uses_fallback: bool,
     ) {
         self.skipped.written_off.extend(positions);
-        let Some(Task { plan, mut retry, .. }) = self.task.take() else { return };
+        let Some(Task { plan, mut retry, mut partial_retry, .. }) = self.task.take() else {
+            return;
+        };
         self.attempts.cancel_all_jobs(context);
         retry.cancel_repair(resharing);
+        partial_retry.cancel_repair(resharing);
         self.held_totals.discard_tagged();
         // The plan can have the earlier policy of a date that is cut off.
         let policy = context

@@ -7,6 +7,7 @@ mod corruption;
 mod exclusion;
 mod fixed_totals;
 mod inputs;
+mod partial;
 mod recovery;
 #[path = "../../compat/v1/checkpoint/mod.rs"]
 pub(crate) mod version_1;
@@ -54,6 +55,8 @@ const MAX_LIAR_ATTEMPT_COUNT: u32 = 2;
 const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
 /// Two such scans, a timeout and a second attempt still show a breach within 60 s.
 const MAX_SCAN_DURATION_MS: u64 = 5000;
+/// How long an attempt waits for the window that it has sealed to settle.
+const SETTLEMENT_TIMEOUT_MS: u64 = 2000;
 
 /// The totals of a stored checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,6 +77,12 @@ struct Task {
     uses_fallback: bool,
     #[serde(with = "curlew_messages::codec::since_v3")]
     corruption_repairs: CorruptionRepairs,
+    /// The attempts at partial checkpoints while this one is blocked.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    partial_retry: RetryState,
+    /// The digest of what the verdicts of the latest of those attempts depend on, unless it has failed.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    partial_inputs: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +111,9 @@ pub(crate) struct Checkpoints {
     /// repair. It replaces `first_failure_index` until an attempt fails, and has no effect once it has expired.
     #[serde(with = "curlew_messages::codec::since_v4")]
     kept_failure_index: Option<u64>,
+    /// The end of the latest partial checkpoint.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    partial_end: u64,
 }
 
 impl Default for Checkpoints {
@@ -123,6 +135,7 @@ impl Default for Checkpoints {
             skipped: SkippedPositions::default(),
             totals_write_off_count: 0,
             kept_failure_index: None,
+            partial_end: 0,
         }
     }
 }
@@ -158,8 +171,11 @@ impl Checkpoints {
         self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
             context,
             &mut (),
-            |context, job, attempt, outcome| {
-                self.record_outcome(context, days, resharing, job.id, attempt, outcome);
+            |context, job, attempt, outcome| match attempt.is_partial {
+                true => {
+                    self.record_partial_outcome(context, days, resharing, job.id, attempt, outcome)
+                }
+                false => self.record_outcome(context, days, resharing, job.id, attempt, outcome),
             },
         );
         self.seal_window(context, days);
@@ -222,14 +238,61 @@ impl Checkpoints {
         }
     }
 
+    /// Seals the open window for an attempt that is about to start, and returns whether the attempt must
+    /// wait for its settlement. Seals are a third of the interval apart, so failed attempts cannot make
+    /// verdicts reveal the time of a breach more precisely than void windows do.
+    fn seal_for_attempt(&mut self, context: &Context<'_>) -> bool {
+        // While a batch is voidable, windows are sealed at that rate already.
+        if !context.network.protocol().extends_checkpoint_retries
+            || context.first_voidable_position.is_some()
+        {
+            return false;
+        }
+        let min_age_ms =
+            (context.schedule.checkpoint_interval_ms / 3).max(2 * SETTLEMENT_TIMEOUT_MS);
+        if context.now.time_ms - self.sealed_ms >= min_age_ms
+            && self.windows.can_seal_early(context.next_position)
+        {
+            self.windows.seal(context.next_position);
+            self.sealed_ms = context.now.time_ms;
+        }
+        self.windows.has_unsettled(context.get_settled_end())
+            && context.now.time_ms - self.sealed_ms < SETTLEMENT_TIMEOUT_MS
+    }
+
+    /// Adds the payments since its plan to the `task` of a failed attempt, so that they wait for one
+    /// checkpoint instead of two. Returns whether the retry must wait for their settlement.
+    fn extend_retry(&mut self, context: &Context<'_>, days: &Days, task: &mut Task) -> bool {
+        // After a repair, further rows could require another one each time.
+        let is_extensible = context.network.protocol().extends_checkpoint_retries
+            && (1..EXCLUSIVE_ATTEMPT_COUNT).contains(&task.retry.attempt_count)
+            && task.recovery_count == 0
+            && !task.corruption_repairs.has_request();
+        let Some(policy) = context.policy.filter(|_| is_extensible) else { return false };
+        if self.seal_for_attempt(context) {
+            return true;
+        }
+        let Range { start, end } = task.plan.positions;
+        self.windows.extend_taken(start, get_final_end(context));
+        if self.windows.start.position > end {
+            task.plan =
+                self.create_task(context, days, start..self.windows.start.position, policy).plan;
+        }
+        false
+    }
+
     fn plan_checkpoint(&mut self, context: &Context<'_>, days: &Days) {
         let Some(policy) = context.policy else { return };
-        let end =
-            context.get_settled_end().min(context.first_voidable_position.unwrap_or(u64::MAX));
+        let end = get_final_end(context);
+        if !self.windows.has_settled(end) || self.seal_for_attempt(context) {
+            return;
+        }
         let Some(start) = self.windows.take_settled(end) else { return };
         if context.network.protocol().has_voids {
             self.windows.extend_taken(start, end);
         }
+        // A partial checkpoint has scanned all of these windows, and no verdict may cover less.
+        while self.windows.take_settled(self.partial_end).is_some() {}
         self.task =
             Some(self.create_task(context, days, start..self.windows.start.position, policy));
     }
@@ -241,7 +304,7 @@ impl Checkpoints {
         positions: Range<u64>,
         policy: PolicyId,
     ) -> Task {
-        let plan = days.create_plan(
+        let mut plan = days.create_plan(
             context.network.member_count(),
             self.checkpoint_count + 1,
             positions,
@@ -249,6 +312,10 @@ impl Checkpoints {
             policy.version != self.policy_version,
             self.held_totals.has_tagged(),
         );
+        // A write-off can plan a range again that a partial checkpoint has passed.
+        if plan.positions.end < self.partial_end {
+            plan.intraday.clear();
+        }
         Task {
             plan,
             retry: RetryState::default(),
@@ -256,13 +323,15 @@ impl Checkpoints {
             late_attempt_count: 0,
             uses_fallback: false,
             corruption_repairs: CorruptionRepairs::default(),
+            partial_retry: RetryState::default(),
+            partial_inputs: None,
         }
     }
 
     /// The attempts at the running checkpoint, including the current one.
     fn count_attempts(&self) -> u32 {
         self.task.as_ref().map_or(0, |task| task.retry.attempt_count)
-            + self.attempts.job_count() as u32
+            + self.attempts.iter().filter(|attempt| !attempt.is_partial).count() as u32
     }
 
     fn start_attempt(&mut self, context: &mut Context<'_>, days: &Days, resharing: &mut Resharing) {
@@ -270,14 +339,16 @@ impl Checkpoints {
         let Some(mut task) = self.task.take_if(|_| self.attempts.job_count() == 0) else { return };
         task.retry.poll_repair(now_ms, resharing);
         self.request_corruption_repair(context, &mut task, resharing);
+        let has_partial = self.start_partial_attempt(context, days, &mut task, resharing);
+        let is_due = !has_partial
+            && task.retry.is_due(now_ms)
+            && !self.extend_retry(context, days, &mut task);
         // The lock also covers the rows that the checkpoint erases.
         let locked = vec![
             self.fallback.totals.start..self.latest.totals.end,
             self.fallback.end.position..task.plan.positions.end,
         ];
-        if task.retry.is_due(now_ms)
-            && let Some(job) = context.start_job(Access::Read, locked)
-        {
+        if is_due && let Some(job) = context.start_job(Access::Read, locked) {
             let inputs = self.get_inputs(task.uses_fallback);
             let receive_timeout_ms =
                 compute_receive_timeout_ms(context, inputs.row_count, task.retry.attempt_count);
@@ -317,6 +388,7 @@ impl Checkpoints {
                 task.retry.attempt_count,
                 self.kept_failure_index.unwrap_or(self.first_failure_index),
                 start,
+                None,
                 resharing,
             );
             self.attempts.add_job(context, job, attempt);
@@ -339,6 +411,7 @@ impl Checkpoints {
         let kept_failure_index = self.kept_failure_index.take();
         let missing_holders = match outcome {
             Outcome::Stored { report, votes, missing } => {
+                task.partial_retry.cancel_repair(resharing);
                 let totals = self.store_totals(context, &task, resharing);
                 let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
                 if missing.is_some() && !totals.is_empty() {
@@ -428,6 +501,11 @@ impl Checkpoints {
         self.stored_ms = Some(context.now.time_ms);
         totals
     }
+}
+
+/// Returns the first position that is not settled, or that its member can still void.
+fn get_final_end(context: &Context<'_>) -> u64 {
+    context.get_settled_end().min(context.first_voidable_position.unwrap_or(u64::MAX))
 }
 
 /// Returns the timeout for one message after `attempt_count` failed attempts. It covers the sender's

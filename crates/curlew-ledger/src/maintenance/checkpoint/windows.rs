@@ -65,9 +65,43 @@ impl Windows {
             && next_position > self.sealed.back().map_or(self.start.position, |&(end, _)| end)
     }
 
+    /// Whether the first sealed window lies below `settled_end`.
+    pub(super) fn has_settled(&self, settled_end: u64) -> bool {
+        self.sealed.front().is_some_and(|&(end, _)| end <= settled_end)
+    }
+
+    /// Whether some sealed window extends beyond `settled_end`.
+    pub(super) fn has_unsettled(&self, settled_end: u64) -> bool {
+        self.sealed.back().is_some_and(|&(end, _)| end > settled_end)
+    }
+
     /// Adds the following short windows below `settled_end` to the one that was taken from `start`.
     pub(super) fn extend_taken(&mut self, start: u64, settled_end: u64) {
         while self.take_settled(settled_end.min(start + MAX_UNCOUNTED_LENGTH)).is_some() {}
+    }
+
+    /// Returns the last end of a window, taken or sealed below `settled_end`, up to which the range from
+    /// `start` is within the limits of one window.
+    pub(super) fn find_last_end(&self, start: Boundary, settled_end: u64) -> Boundary {
+        let ends = self.sealed.iter().scan(self.start, |end, &(position, count)| {
+            *end = Boundary { position, well_formed_count: end.well_formed_count + count };
+            Some(*end)
+        });
+        let fits = |end: &Boundary| {
+            let length = end.position - start.position;
+            end.position <= settled_end
+                && length <= MAX_LENGTH
+                && length - (end.well_formed_count - start.well_formed_count)
+                    <= MAX_UNCOUNTED_LENGTH
+        };
+        ends.take_while(fits).last().unwrap_or(self.start)
+    }
+
+    /// Makes one window of the sealed ones up to `end`, which is that of a settled window.
+    pub(super) fn merge_sealed(&mut self, end: u64) {
+        let merged = self.sealed.drain(..self.sealed.partition_point(|it| it.0 <= end));
+        let merged = merged.reduce(|(_, sum), (end, count)| (end, sum + count));
+        merged.into_iter().for_each(|window| self.sealed.push_front(window));
     }
 
     /// Returns the start of the window of the unsettled batch at `first_position`.
@@ -123,6 +157,24 @@ mod tests {
             );
         }
         assert!(windows.sealed.is_empty());
+    }
+
+    #[test]
+    fn merged_windows_keep_their_counts_and_leave_room_for_further_seals() {
+        let mut windows = Windows::default();
+        for position in 1..=MAX_EARLY_SEAL_COUNT as u64 {
+            windows.record_settlement(position, 1);
+            windows.seal(position + 1);
+        }
+        assert!(!windows.can_seal_early(1000));
+        let end = windows.find_last_end(windows.start, 101);
+        windows.merge_sealed(end.position);
+        assert!(windows.can_seal_early(1000));
+        assert_eq!(windows.take_settled(u64::MAX), Some(1));
+        assert_eq!(
+            [windows.start, end].map(|it| (it.position, it.well_formed_count)),
+            [(101, 100); 2]
+        );
     }
 
     /// Orders `rate` payments a second for 10 minutes, with a checkpoint of 13 s every 15 s after an

@@ -1,6 +1,7 @@
 //! What the ledger knows of one member's transactions in one currency on one open date.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use curlew_messages::maintenance::day::PartPositions;
 use curlew_rules::TransactionKind;
@@ -82,12 +83,13 @@ impl GroupState {
         self.settled_counts.range(..CountKey { window_start: end, added_member_count: 0 })
     }
 
-    /// Records that a stored checkpoint covers the payments below `end`.
-    pub(super) fn merge_counts(&mut self, end: u64) {
-        let counts = self.count_payments_by_width(end);
-        self.settled_counts.retain(|key, _| key.window_start >= end);
-        for (added_member_count, count) in counts {
-            self.settled_counts.insert(CountKey { window_start: 0, added_member_count }, count);
+    /// Counts the payments of the windows in `positions` as those of one window.
+    pub(super) fn merge_counts(&mut self, positions: &Range<u64>) {
+        let merged =
+            self.settled_counts.extract_if(.., |key, _| positions.contains(&key.window_start));
+        for (key, count) in Vec::from_iter(merged) {
+            let key = CountKey { window_start: positions.start, ..key };
+            *self.settled_counts.entry(key).or_default() += count;
         }
     }
 

@@ -6,6 +6,7 @@ mod close_order;
 mod closings;
 mod date_window;
 mod group;
+mod kept_limits;
 mod members;
 mod phases;
 mod planning;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::clock::WallClock;
 use self::closings::Closings;
 use self::group::{CountKey, GroupState};
+use self::kept_limits::KeptLimits;
 use self::members::MemberChanges;
 use self::phases::Progress;
 use self::write_offs::WrittenOffGroups;
@@ -84,6 +86,8 @@ pub(crate) struct Days {
     /// until the ledger has protocol version 3 and an attested time. Such a close cuts off no other date.
     #[serde(with = "curlew_messages::codec::since_v3")]
     premature_closes: Option<BTreeSet<SettlementDate>>,
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    kept_limits: KeptLimits,
 }
 
 fn get_group_limit(member_count: usize) -> usize {

@@ -136,6 +136,7 @@ impl Days {
         if context.network.protocol().has_extended_write_offs {
             self.written_off.announce_revisions(context);
         }
+        self.kept_limits.record_policy(context, !self.groups.is_empty());
         self.follow_clock(context);
         if self.has_total_close_order {
             self.cut_off_preceding_dates(context);

@@ -11,6 +11,7 @@ use curlew_messages::maintenance::day::{Group, Phase};
 use curlew_rules::{DayStatus, SettlementDate};
 
 use super::Days;
+use super::group::GroupState;
 use crate::maintenance::Context;
 
 impl Days {
@@ -40,7 +41,6 @@ impl Days {
         is_fixing_totals: bool,
     ) -> Plan {
         let Range { start, end } = positions;
-        let genesis_width = member_count - self.members.added_count();
         let get_policy = |date| self.get_policy(date, latest_policy);
         let urgent =
             self.find_urgent_policy(&positions, latest_policy).filter(|_| !is_fixing_totals);
@@ -58,12 +58,9 @@ impl Days {
         for (&group, state) in &self.groups {
             if let count @ 1.. = state.count_payments(end) {
                 payments.push(group);
-                let flow_counts =
-                    state.count_payments_by_width(end).into_iter().map(|(added_count, count)| {
-                        FlowCount { width: genesis_width + added_count, count }
-                    });
-                payment_counts.push(flow_counts.collect());
+                payment_counts.push(self.list_flow_counts(member_count, state, end));
                 let has_changed = is_policy_new
+                    && !self.has_kept_verdicts(group.date, latest_policy)
                     || count > state.count_payments(start)
                     || self.is_unreported(group.date, latest_policy);
                 let is_subject =
@@ -88,11 +85,7 @@ impl Days {
             policy,
             closed_date,
             fixed_date,
-            written_off: payments
-                .iter()
-                .copied()
-                .filter(|it| self.written_off.payments.contains(it))
-                .collect(),
+            written_off: self.select_written_off(&payments),
             payments,
             payment_counts,
             statements,
@@ -103,6 +96,61 @@ impl Days {
         }
     }
 
+    /// Plans a partial checkpoint of the groups that have `policy` and lack a verdict up to the end of
+    /// `positions`. Returns it with each group's number of rows in the stored totals and in `positions`.
+    pub(in crate::maintenance) fn create_partial_plan(
+        &self,
+        member_count: usize,
+        checkpoint: u64,
+        positions: Range<u64>,
+        policy: PolicyId,
+    ) -> (Plan, Vec<u64>) {
+        let (mut payments, mut payment_counts, mut row_counts) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for (&group, state) in &self.groups {
+            let [stored_count, count] =
+                [positions.start, positions.end].map(|end| state.count_payments(end));
+            let has_changed =
+                count > stored_count || count > 0 && self.is_unreported(group.date, policy);
+            if has_changed && self.get_policy(group.date, policy) == policy {
+                payments.push(group);
+                payment_counts.push(self.list_flow_counts(member_count, state, positions.end));
+                row_counts.push(count - stored_count + stored_count.min(1));
+            }
+        }
+        let plan = Plan {
+            checkpoint,
+            positions,
+            policy,
+            closed_date: None,
+            fixed_date: None,
+            written_off: self.select_written_off(&payments),
+            intraday: payments.clone(),
+            payments,
+            payment_counts,
+            statements: Vec::new(),
+            finals: Vec::new(),
+            copied_totals: Vec::new(),
+            tagged_totals: None,
+        };
+        (plan, row_counts)
+    }
+
+    fn list_flow_counts(
+        &self,
+        member_count: usize,
+        state: &GroupState,
+        end: u64,
+    ) -> Vec<FlowCount> {
+        let genesis_width = member_count - self.members.added_count();
+        let counts = state.count_payments_by_width(end).into_iter();
+        counts.map(|(added, count)| FlowCount { width: genesis_width + added, count }).collect()
+    }
+
+    fn select_written_off(&self, groups: &[Group]) -> Vec<Group> {
+        groups.iter().copied().filter(|it| self.written_off.payments.contains(it)).collect()
+    }
+
     fn get_policy(&self, date: SettlementDate, latest_policy: PolicyId) -> PolicyId {
         self.progress.get(&date).and_then(|it| it.policy).unwrap_or(latest_policy)
     }
@@ -111,6 +159,14 @@ impl Days {
     fn is_unreported(&self, date: SettlementDate, latest_policy: PolicyId) -> bool {
         let expected_version = self.get_policy(date, latest_policy).version;
         self.reported_versions.get(&date).is_some_and(|&version| version != expected_version)
+            && !self.has_kept_verdicts(date, latest_policy)
+    }
+
+    /// Whether the verdicts of the stored payments of `date`, and its policy, have the daily limits in force.
+    fn has_kept_verdicts(&self, date: SettlementDate, latest_policy: PolicyId) -> bool {
+        let expected_version = self.get_policy(date, latest_policy).version;
+        (self.reported_versions.get(&date))
+            .is_some_and(|&version| self.kept_limits.contains_both([version, expected_version]))
     }
 
     /// Whether some date needs a checkpoint for the verdicts of payments that are in the totals already.
@@ -210,7 +266,7 @@ impl Days {
         {
             self.record_verdicts(plan, policy);
         }
-        self.merge_counts(plan.positions.end);
+        self.merge_counts(0..plan.positions.end);
         if let Some(date) = plan.fixed_date {
             self.fix_totals(context, date);
         }
@@ -225,9 +281,10 @@ impl Days {
         }
     }
 
-    /// Records that a stored checkpoint covers the payments below `end`.
-    pub(super) fn merge_counts(&mut self, end: u64) {
-        self.groups.values_mut().for_each(|state| state.merge_counts(end));
+    /// Counts the payments of the windows in `positions` as those of one window. A range from 0 is that of the
+    /// stored checkpoints.
+    pub(in crate::maintenance) fn merge_counts(&mut self, positions: Range<u64>) {
+        self.groups.values_mut().for_each(|state| state.merge_counts(&positions));
     }
 
     fn record_close(&mut self, member_count: usize, date: SettlementDate, finals: &[FinalCheck]) {

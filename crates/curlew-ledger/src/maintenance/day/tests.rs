@@ -95,7 +95,7 @@ fn plan_counts_only_the_well_formed_payments_below_its_end() {
             expected,
             "from {start}"
         );
-        days.merge_counts(plan.positions.end);
+        days.merge_counts(0..plan.positions.end);
     }
     assert_eq!(days.groups[&Group::new(MEMBER, PAYMENT)].settled_counts.len(), 1);
 }

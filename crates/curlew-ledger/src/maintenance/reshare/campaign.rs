@@ -217,6 +217,10 @@ impl Campaign {
         self.has_only_retries() && self.retries.iter().all(has_moved)
     }
 
+    pub(super) fn is_stalled(&self) -> bool {
+        self.untried.is_empty() && self.retries.iter().any(|task| task.retry.failure_count > 0)
+    }
+
     pub(super) fn has_room_for_job(&self) -> bool {
         !self.has_full_jobs || self.running_job_count < self.window.get_job_count()
     }

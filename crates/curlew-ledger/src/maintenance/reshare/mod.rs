@@ -104,6 +104,9 @@ pub(crate) struct Resharing {
     pub(super) pacer: Pacer,
     #[serde(with = "curlew_messages::codec::since_v5")]
     pub(super) stranded_positions: StrandedPositions,
+    /// The latest block in which a job has moved rows.
+    #[serde(with = "curlew_messages::codec::since_v5")]
+    pub(super) last_move_height: u64,
 }
 
 impl Default for Resharing {
@@ -130,6 +133,7 @@ impl Default for Resharing {
             unconfirmed_repairs: BTreeSet::new(),
             pacer: Pacer::default(),
             stranded_positions: StrandedPositions::default(),
+            last_move_height: 0,
         }
     }
 }
@@ -166,6 +170,21 @@ impl Resharing {
     /// Whether `campaign` has ended, or waits only for absent auditors.
     pub(crate) fn has_moved_claimed_rows(&self, campaign: CampaignId) -> bool {
         self.campaigns.get(&campaign).is_none_or(Campaign::has_moved_claimed_rows)
+    }
+
+    /// Whether every range of `campaign` has had a job, and the latest job on one of them has moved nothing.
+    pub(super) fn is_stalled(&self, campaign: CampaignId) -> bool {
+        self.campaigns.get(&campaign).is_some_and(Campaign::is_stalled)
+    }
+
+    /// Has `campaign` also move the rows in `range`.
+    pub(super) fn extend_campaign(
+        &mut self,
+        context: &Context<'_>,
+        campaign: CampaignId,
+        range: Range<u64>,
+    ) {
+        self.campaigns.entry(campaign).and_modify(|it| it.add_ranges(context, vec![range]));
     }
 
     /// Whether a checkpoint waits for a campaign.
@@ -303,6 +322,9 @@ impl Resharing {
             attempt.record_evidence(context, &job, &mut progress, &mut self.suspects);
             self.record_conflicting_rows(&progress);
             if progress.moved_count > 0 {
+                if context.network.protocol().has_partial_checkpoints {
+                    self.last_move_height = context.now.height;
+                }
                 self.latest_non_receivers = attempt.assignment.excluded;
             }
             if progress.has_missing_seats {

@@ -77,8 +77,7 @@ impl WriteOffs {
         checkpoints: &Checkpoints,
         losses: &Losses,
     ) {
-        let is_stored =
-            |event: &MaintenanceEvent| matches!(event, MaintenanceEvent::Checkpointed(_));
+        let is_stored = |event: &MaintenanceEvent| matches!(event, MaintenanceEvent::Checkpointed(it) if !it.is_partial());
         // A write-off plans the checkpoint again, which resets its attempts although other rows are still lost.
         let is_stalled = checkpoints.is_stalled()
             || context.network.protocol().has_extended_write_offs

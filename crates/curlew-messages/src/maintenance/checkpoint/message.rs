@@ -83,6 +83,9 @@ pub enum CheckpointEvent {
     /// [`Self::Started`], with the *disputed* positions among [`Inputs::flows`]. Their shares give two
     /// values with valid tags, so each adds no amount, and marks its group.
     StartedWithDisputes(Box<Start>, PositionSet),
+    /// [`Self::StartedWithDisputes`] for a *partial* checkpoint, which stores nothing. For each group of
+    /// [`Plan::payments`] it has the number of input rows. A group gets a verdict only if all of them are folded.
+    StartedPartial(Box<Start>, PositionSet, Vec<u64>),
 }
 
 /// Whether an auditor holds rows that have fewer than 6 participating holders.

@@ -127,12 +127,15 @@ impl Plan {
         dates.flat_map(|fixed| fixed.list_members().map(move |member| (fixed, member)))
     }
 
-    /// Pairs the subjects with `outcomes`, or returns `None` if their numbers differ.
-    pub fn create_report(&self, outcomes: &DailyOutcomes) -> Option<DailyReport> {
-        let verdicts = self.list_subjects().zip(outcomes.iter()).map(|(group, outcome)| {
+    /// Pairs the subjects with `outcomes`, or returns `None` if their numbers differ. If the checkpoint
+    /// `is_partial`, the withheld subjects are left out.
+    pub fn create_report(&self, outcomes: &DailyOutcomes, is_partial: bool) -> Option<DailyReport> {
+        let subjects = self.list_subjects().zip(outcomes.iter());
+        let judged = subjects.filter(|(_, outcome)| !(is_partial && outcome.is_withheld));
+        let verdicts = judged.map(|(group, outcome)| {
             let index = self.finals.binary_search_by_key(&group, |check| check.group);
             let check = index.ok().map(|index| self.finals[index]);
-            let SubjectOutcome { exposure, conservation } = outcome;
+            let SubjectOutcome { exposure, conservation, .. } = outcome;
             let conservation = check.map(|_| conservation);
             let get_marks = |is_marked: fn(RuleOutcome) -> bool| {
                 RuleMarks::new(is_marked(exposure), conservation.map(is_marked))

@@ -43,7 +43,12 @@ pub struct SubjectOutcome {
     pub exposure: RuleOutcome,
     /// Of `daily_conservation`; the default for an intraday subject.
     pub conservation: RuleOutcome,
+    /// Whether a partial checkpoint lacks one of its rows, and so has evaluated no rule.
+    pub is_withheld: bool,
 }
+
+/// The bit of [`SubjectOutcome::is_withheld`], between those of the two rules.
+const WITHHELD_BIT: u8 = 1 << 3;
 
 /// The outcomes of a plan's subjects, one byte each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,15 +59,17 @@ impl DailyOutcomes {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = SubjectOutcome> {
         self.0.iter().map(|&bits| {
             let [exposure, conservation] = [bits, bits >> 4].map(RuleOutcome::from_bits);
-            SubjectOutcome { exposure, conservation }
+            SubjectOutcome { exposure, conservation, is_withheld: bits & WITHHELD_BIT != 0 }
         })
     }
 }
 
 impl FromIterator<SubjectOutcome> for DailyOutcomes {
     fn from_iter<I: IntoIterator<Item = SubjectOutcome>>(outcomes: I) -> Self {
-        let encode = |SubjectOutcome { exposure, conservation }| {
-            exposure.to_bits() | conservation.to_bits() << 4
+        let encode = |SubjectOutcome { exposure, conservation, is_withheld }| {
+            exposure.to_bits()
+                | (u8::from(is_withheld) * WITHHELD_BIT)
+                | conservation.to_bits() << 4
         };
         Self(outcomes.into_iter().map(encode).collect())
     }
@@ -155,7 +162,7 @@ impl<'de> Deserialize<'de> for DailyVerdict {
 pub struct DailyReport {
     /// Counts from 1.
     pub checkpoint: u64,
-    /// The transactions since the previous checkpoint. The verdicts cover these and all before.
+    /// The transactions since the previous stored checkpoint. The verdicts cover these and all before.
     pub positions: Range<u64>,
     /// The source of the daily limits.
     pub policy_version: u64,
@@ -190,7 +197,7 @@ impl DailyVote {
     }
 }
 
-/// A stored checkpoint.
+/// A stored or a partial checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Completion {
@@ -204,10 +211,17 @@ pub struct Completion {
     pub votes: Vec<DailyVote>,
     /// The committee member without such a vote.
     pub missing: Option<AuditorId>,
-    /// The rows of the new totals.
+    /// The rows of the new totals, or `0..0` for a partial checkpoint.
     pub totals: Range<u64>,
     /// The first row of the totals that this checkpoint started from. Earlier totals are erased.
     pub kept_totals_start: u64,
     /// The first transaction that those totals do not include. Earlier flows are erased.
     pub kept_flow_start: u64,
+}
+
+impl Completion {
+    /// Whether the checkpoint has only given verdicts, and the totals of the previous one stay the latest.
+    pub fn is_partial(&self) -> bool {
+        self.totals == (0..0)
+    }
 }

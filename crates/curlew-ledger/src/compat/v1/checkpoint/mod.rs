@@ -58,6 +58,7 @@ impl From<Checkpoints> for super::Checkpoints {
             skipped: Default::default(),
             totals_write_off_count: 0,
             kept_failure_index: None,
+            partial_end: 0,
         }
     }
 }

@@ -70,6 +70,7 @@ impl From<Resharing> for super::Resharing {
             disputes: Default::default(),
             stranded_rows: Default::default(),
             stranded_corruption: Default::default(),
+            last_move_height: 0,
         }
     }
 }
