@@ -36,12 +36,16 @@ Segments are downloaded one at a time unless chunks take under 1 s, and a lost c
 | about 250 blocks behind | before | after |
 | --- | --- | --- |
 | idle ledger, current disk | no block in 120 s, 15 MB | current after 27 s and 3.3 MB |
-| idle ledger, empty disk | no snapshot in 120 s, 15 MB | follows the ledger; the backfill was unfinished after 110 s |
-| one payment a second | not current after 140 s | **not current after 110 s**, nor at 2 Mbit/s |
+| idle ledger, empty disk | no snapshot in 120 s, 15 MB | **unreliable**: one run followed the ledger with an unfinished backfill after 110 s, and the last had no snapshot after 160 s |
+| one payment a second | not current after 140 s | **not current after 110 s** |
+| one payment a second, 2 Mbit/s | not run | current after 26 s and 5.8 MB; two runs before the last change failed |
+
+The last change: on a link that was measured as slow, a request is not repeated while its peer sends a long frame, and a range has 40 s. A block with 0.8 MB of a policy had been requested without end.
 
 **Cost.** The first long catch-up of a process takes one or two more round trips. A peer that trickles a snapshot or a segment holds it for 30 s a chunk instead of 3 s.
 
-**Not fixed.** The last row. Requests for snapshot chunks got no response, and in the run at 2 Mbit/s the node had sent 29 MB, so its uplink was full; the cause of that is unknown. A node that is behind also sends 90 probes a second.
+**Not fixed.** The two marked rows. At one payment a second, a node received about 280 KB from each of 9 peers in 30 s, which with its headers nearly fills 1 Mbit/s. A node that is behind adds 90 probes a second.
+A snapshot's chunk has 1 MiB whatever the link, and often misses its 30 s in what remains; a shorter one needs a new request. In one run at 2 Mbit/s the node sent 29 MB, for an unknown reason.
 Every snapshot has the whole policy. Policies and blobs still cross in whole messages, and start again after a lost connection. Jobs were not run on a slow link.
 
 **Tests.** `backlog_crosses_a_slow_link_once_and_slow_sources_delay_it_by_seconds`, `response_that_is_arriving_has_a_longer_timeout`, and those of `response_size`.

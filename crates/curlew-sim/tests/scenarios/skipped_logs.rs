@@ -340,3 +340,21 @@ fn empty_gateway_starts_although_no_ledger_node_names_a_segment() {
     erase_gateway(&mut simulation);
     wait_until_ready(&mut simulation);
 }
+
+#[test]
+#[should_panic(expected = "the replicas have imported their whole log before they admit payments")]
+fn known_issue_replicas_that_are_all_empty_admit_payments_before_their_imports() {
+    let config = Config { replica_count: 2, ..create_config() };
+    let replicas = config.list_replicas(MEMBER);
+    let mut simulation = start_simulation(config);
+    complete_records(&mut simulation);
+    let crash = simulation.begin_fault(Fault::Crash(replicas, DiskState::Empty));
+    prune_blocks(&mut simulation);
+    simulation.delay_log_import(MEMBER, IMPORT_DELAY_MS);
+    simulation.end_fault(crash);
+    wait_until_ready(&mut simulation);
+    assert!(
+        simulation.has_unimported_log(MEMBER),
+        "the replicas have imported their whole log before they admit payments"
+    );
+}
