@@ -60,7 +60,8 @@ Capping the retransmission timeout at 1 s, with `net.ipv4.tcp_rto_max_ms`, gave 
 - I built a rule that expires a batch whose substitutes are all unreachable, to end waits of 3 s. Its test passed without it: a lane has an auditor of every firm, suspended or not, so 3 failures always leave a substitute.
 - If only the lesser key dialed, no handshakes would collide. A node whose address has changed would then reach only half of its peers.
 - A lagging witness could seal the batches that it has never seen without catching up. That changes what a seal rests on, and was not built.
-- A review by a model found that a liar could delay a restarted node's vote with late reports, which is fixed. It also found that a liar can slow a catch-up with short replies just before each hedge.
+- A review by a model found that a liar could delay a restarted node's vote with late reports, and could keep a node behind: it was always the peer heard last, and stayed preferred by answering just before each hedge.
+  A preference now ends after 2 s, and the next peer is random among the two thirds that were heard last. That was not run with a liar.
 
 ## Cost
 
@@ -69,7 +70,7 @@ the reports that can reveal the old disk are required as before.
 
 ## Tests
 
-`dial_connects_soon_after_a_partition_and_over_a_long_round_trip`, `dial_yields_to_the_peer_once_the_cooldown_has_passed`, `dial_outlasts_refusals_and_the_greater_key_waits`, `silent_peer_is_asked_last_even_if_it_is_preferred`,
+`dial_connects_soon_after_a_partition_and_over_a_long_round_trip`, `dial_yields_to_the_peer_once_the_cooldown_has_passed`, `dial_outlasts_refusals_and_the_greater_key_waits`, `silent_peer_is_asked_last_even_if_it_is_preferred`, `peer_cannot_extend_its_preference_by_answering`,
 `new_peer_gets_the_latest_finalization_and_a_bounded_number_of_later_certificates`, `leader_is_silent_only_if_a_quorum_was_heard_much_later` and `stall_shows_sooner_if_the_peers_that_answer_are_no_quorum` test new functions, so they could not run before the fix.
 The simulator has `first_block_after_a_stall_leaves_out_the_firms_that_failed_during_it` and `failed_firms_leave_the_draw_while_three_others_catch_up`, each of which fails without its fix.
 

@@ -1,5 +1,6 @@
 //! Sends requests and matches responses to them.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,6 +29,8 @@ const LONG_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_LONG_FRAME_TIME: Duration = Duration::from_secs(1);
 /// How long a request has before another one is sent as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// How long a peer stays preferred. A liar could otherwise keep a node behind by answering just before each hedge.
+const PREFERENCE_DURATION: Duration = Duration::from_secs(2);
 /// How often a request without any connected peer looks for one.
 const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -35,8 +38,8 @@ pub struct Client {
     next_id: AtomicU64,
     /// By peer and request id.
     pending: Mutex<HashMap<(PeerKey, u64), oneshot::Sender<Response>>>,
-    /// The peer that last answered first.
-    preferred_peer: Mutex<Option<PeerKey>>,
+    /// The peer that last answered first, and when its preference ends.
+    preferred_peer: Mutex<Option<(PeerKey, Instant)>>,
     response_size: Mutex<ResponseSize>,
 }
 
@@ -150,7 +153,8 @@ impl Node {
             let peers =
                 peers.filter_map(|it| Some((self.connections.activity.get_frame_time(&it)?, it)));
             let preferred = self.client.preferred_peer.lock().clone();
-            let Some(peer) = select_peer(peers, preferred, Instant::now()) else {
+            let Some(peer) = select_peer(peers, preferred, Instant::now(), sys_rng().next_u32())
+            else {
                 if asked.is_empty() {
                     tokio::time::sleep(CONNECTION_POLL_INTERVAL).await;
                 }
@@ -173,7 +177,8 @@ impl Node {
                             size.record_response(now, now - request_time, &record_bytes);
                             // The link is slow, or this peer is, and a longer hedge delay would hide that.
                             let is_fast = size.get_min_hedge_delay(now).is_none();
-                            *self.client.preferred_peer.lock() = is_fast.then_some(responder);
+                            let mut preferred = self.client.preferred_peer.lock();
+                            *preferred = is_fast.then(|| prefer_peer(preferred.take(), responder, request_time, now));
                             return output;
                         } else if is_first_pass {
                             break;
@@ -219,18 +224,35 @@ async fn wait_for_long_response<T>(
     None
 }
 
-/// Returns the one of `peers` that was heard last, unless the `preferred` one has answered the latest probe.
-/// Each of `peers` comes with the time of its last frame.
+/// Returns the preference after `responder` has answered a request from `request_time`. An answer does not extend
+/// the `previous` one, under which it was asked.
+fn prefer_peer(
+    previous: Option<(PeerKey, Instant)>,
+    responder: PeerKey,
+    request_time: Instant,
+    now: Instant,
+) -> (PeerKey, Instant) {
+    let previous =
+        previous.filter(|(peer, end_time)| *peer == responder && request_time < *end_time);
+    previous.unwrap_or((responder, now + PREFERENCE_DURATION))
+}
+
+/// Returns the `preferred` one of `peers` if it has answered the latest probe, and otherwise a `random` one that is
+/// not among the third with the longest silence. Each of `peers` comes with the time of its last frame.
 fn select_peer(
     peers: impl Iterator<Item = (Instant, PeerKey)>,
-    preferred: Option<PeerKey>,
+    preferred: Option<(PeerKey, Instant)>,
     now: Instant,
+    random: u32,
 ) -> Option<PeerKey> {
-    let get_rank = |(frame_time, peer): &(Instant, PeerKey)| {
-        let is_responsive = now < *frame_time + PROBE_INTERVAL + HEDGE_DELAY;
-        (is_responsive && preferred.as_ref() == Some(peer), *frame_time)
-    };
-    peers.max_by_key(get_rank).map(|(_, peer)| peer)
+    let mut peers = Vec::from_iter(peers);
+    peers.sort_unstable_by_key(|(frame_time, _)| Reverse(*frame_time));
+    let preferred = preferred.filter(|(_, end_time)| now < *end_time).map(|(peer, _)| peer);
+    let preferred_index = peers.iter().position(|(frame_time, peer)| {
+        preferred.as_ref() == Some(peer) && now < *frame_time + PROBE_INTERVAL + HEDGE_DELAY
+    });
+    let random_index = (random as usize).checked_rem(peers.len() - peers.len() / 3);
+    Some(peers.swap_remove(preferred_index.or(random_index)?).1)
 }
 
 pub async fn receive_responses(
@@ -270,10 +292,32 @@ mod tests {
     fn silent_peer_is_asked_last_even_if_it_is_preferred() {
         let (keys, start) = (list_peer_keys(&create_test_configs(0..3)[0].peers), Instant::now());
         let get_time = |offset_ms| start + Duration::from_millis(offset_ms);
-        for (preferred, expected) in [(None, 1), (Some(0), 1), (Some(2), 2)] {
+        for (preferred, random, expected) in [
+            (None, 0, 1),
+            (None, 1, 2),
+            (None, 2, 1),
+            (Some((0, 2000)), 0, 1),
+            (Some((2, 2000)), 0, 2),
+            (Some((2, 1000)), 0, 1),
+        ] {
             let peers = [0, 990, 900].map(get_time).into_iter().zip(keys.clone());
-            let preferred = preferred.map(|index: usize| keys[index].clone());
-            assert_eq!(select_peer(peers, preferred, get_time(1000)), Some(keys[expected].clone()));
+            let preferred = preferred
+                .map(|(index, end_ms): (usize, _)| (keys[index].clone(), get_time(end_ms)));
+            let selected = select_peer(peers, preferred, get_time(1000), random);
+            assert_eq!(selected, Some(keys[expected].clone()));
+        }
+    }
+
+    #[test]
+    fn peer_cannot_extend_its_preference_by_answering() {
+        let (peer, start) =
+            (list_peer_keys(&create_test_configs(0..1)[0].peers).remove(0), Instant::now());
+        let get_time = |offset_ms| start + Duration::from_millis(offset_ms);
+        let mut preferred = None;
+        for (request_ms, expected_ms) in [(0, 2400), (400, 2400), (2300, 2400), (2700, 5100)] {
+            let (request_time, now) = (get_time(request_ms), get_time(request_ms + 400));
+            preferred = Some(prefer_peer(preferred, peer.clone(), request_time, now));
+            assert_eq!(preferred, Some((peer.clone(), get_time(expected_ms))));
         }
     }
 }
