@@ -52,6 +52,9 @@ Liars that claim an early end of the budget cannot make a job count as full, sin
 The 11 s did not recur in one run on separate machines before this change, with the download storm [fixed](bugs/0.5.0/policy-download-storm.md) and a history of about a million payments. The seconds after the
 request of the re-audit had a p99 of 303 to 457 ms, those after the firm's return 444 to 930, and [the list's](policy-changes.md) 1,409. That run did not record the re-audit's rate. So the list may have caused more of the 11 s than the re-audit did.
 
+A wrong guess: I suspected the jobs' helper threads of the repair's seconds. Beside a refresh at 20,000 payments a second on separate machines, the seconds after the fourth had a p99 of 317 to 430 ms with 8 threads in each
+auditor, and 307 to 430 with one (one run each). A paced job has rows for at most 3 threads anyway, so nothing changed. Why the seconds after a firm's return with empty disks are slower is open.
+
 ## Cost
 
 Beside 12,000 payments a second or more, a re-audit is limited to 60,000 multiplications a second on each auditor. Its jobs are a tenth as large, so the ledger's 32,768 baseline ranges cover fewer positions, and the next
