@@ -17,6 +17,8 @@ With a full queue it subscribes nowhere. No message has changed, so it needs not
 | auditor | 6.8 s, 0.75 MB | 4.6 s, 0.09 MB; 0.37 MB after 10 s more, against 0.95 |
 | empty gateway, with 1,229 and 1,879 blocks of history | 15.0 s, 1.87 MB | 21.2 s, 2.61 MB |
 
+In a network of release 0.4.0 the gateway took 5.1 s and 0.46 MB, and the auditor 14.4 s and 1.76 MB, probably with the policy, which its former process had not stored.
+
 | option | verdict |
 | --- | --- |
 | Fetch the backlog with `GetBlocks`. | Bounded, but it lacks the records that a starting gateway needs. |

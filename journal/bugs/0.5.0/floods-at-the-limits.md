@@ -9,14 +9,14 @@
 | It could wait 5 s on each of two levels. | It waits 3 s in all. |
 | A body counted as the larger of its length and a quarter of its values, which was a sixth of the memory at worst. Derived keys and payments did not count, and advices and lookups released their reservation after the parsing. | The body and half of its values, payments and keys count, for as long as they live. The limit is 160 MiB instead of 256. |
 
-**Measured** with debug builds, one run each. The load average was about 200 before and 100 after, so the times overstate the gain.
+**Measured** with debug builds, one run each. The machine was overloaded in both, and more so before, so the times overstate the gain.
 
 | | before | after |
 | --- | --- | --- |
-| peak resident size | 1,354 MB | 739 MB in the first 35 floods; 865 MB in a second run of 10, with the ordinary payments |
-| slowest request, 64 of one 60 KB payment | 37 s | 4.5 s |
-| slowest request, bodies of 16 MiB | 41 s | 7.5 s, and 15 s for one request for 950 advices with 4,000 empty names each |
-| longest wait of the other client | 27 s, with 503s | 1.2 s, without an error |
+| peak resident size | 1,354 MB | 975 MB over all 40 floods in a row; 744 MB before the ordinary payments |
+| slowest request, 64 of one 60 KB payment | 37 s | 5.1 s |
+| slowest request, long bodies | 41 s | 8.6 s, and 12 to 15 s for 4,096 payments with 1,000 keys each, which took 5 s in an earlier run |
+| longest wait of the other client | 27 s, with 503s | 3.5 s, without an error |
 
 **Wrong guess.** The first version counted only keys. Ordinary arrays of 4,096 payments then took the gateway to 1,250 MB, because each validated payment takes about 3 KB.
 
@@ -24,6 +24,6 @@
 
 **Cost.** About 25 arrays of 4,096 payments are validated at once, and further ones get 429. A small request whose values have over about 300 bytes beyond their first 25 leaves the event loop.
 
-**Not fixed.** 4,096 advices with certificates end at their timeout of 10 s, with the results so far. A request for advices derives its keys again for each opening.
+**Not fixed.** The script exits with 1, because it allows a request 10 s. 4,096 advices with certificates end at their timeout of 10 s, with the results so far. A request for advices derives its keys again for each opening.
 
 **Tests.** `parsed_values_and_derived_keys_count_as_memory`, `long_item_occupies_no_thread_of_an_early_level`, `request_that_would_exceed_its_time_fails_after_its_first_items` and `pause_in_one_slice_does_not_raise_the_projection`.
