@@ -90,6 +90,11 @@ impl Arrivals {
         self.histories.get(&member).is_some_and(History::is_late)
     }
 
+    /// Returns the awaited batches of the block at `height`.
+    pub(crate) fn list_awaited_batches(&self, height: u64) -> impl Iterator<Item = u64> {
+        self.awaited.iter().filter(move |(_, it)| it.0.height == height).map(|(&batch, _)| batch)
+    }
+
     pub(crate) fn list_awaited(&self) -> impl Iterator<Item = Origin> {
         self.awaited.values().map(|&(origin, _)| origin)
     }

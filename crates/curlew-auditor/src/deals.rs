@@ -19,10 +19,15 @@ use crate::{Auditor, AuditorStatistics};
 
 /// The most bytes of one member's deals that wait for their block; the oldest are dropped.
 const MAX_EARLY_DEAL_BYTES: usize = 8 << 20;
+/// The fewest transactions whose shorter wait repays a further commit and report.
+const MIN_MAJORITY_SIZE: u64 = 32;
 
 impl Auditor {
     /// Hands the verified shares to the store once their blocks owe no further deal that they wait for.
     pub(crate) fn store_deals(&mut self, now: Now) {
+        if self.has_majority_group() {
+            self.schedule.unstored.shorten_linger(now.time_ms);
+        }
         let is_complete = |batches: &BTreeSet<u64>| {
             let arrivals = &self.deal_arrivals;
             !arrivals.delays_group(list_origins(&self.batches, batches), arrivals.list_awaited())
@@ -32,6 +37,20 @@ impl Auditor {
             let tracked = self.batches.get_mut(&batch).filter(|tracked| !tracked.is_closed);
             self.store_commands.extend(tracked.and_then(|tracked| tracked.start_put(batch)));
         }
+    }
+
+    /// Whether the unstored batches have enough transactions to repay a commit and a report, and at least as many as
+    /// their first block still owes.
+    fn has_majority_group(&self) -> bool {
+        let group = self.schedule.unstored.batches();
+        let Some(origin) = list_origins(&self.batches, group).next() else { return false };
+        let count_transactions = |batch: u64| {
+            let ordered_at = self.batches.get(&batch).and_then(|it| it.ordered_at);
+            ordered_at.map_or(0, |(_, end_position)| end_position - batch)
+        };
+        let group_size: u64 = group.iter().copied().map(count_transactions).sum();
+        let awaited = self.deal_arrivals.list_awaited_batches(origin.height);
+        group_size >= MIN_MAJORITY_SIZE && group_size >= awaited.map(count_transactions).sum()
     }
 
     pub(crate) fn queue_early_deal(&mut self, member: MemberId, height: u64, frame: Bytes) {

@@ -11,6 +11,8 @@ use curlew_follower::pacing::Now;
 pub(crate) const GROUP_LINGER_MS: u64 = 20;
 /// The longest that a delayed batch waits for them.
 const MAX_GROUP_LINGER_MS: u64 = 150;
+/// The ratio of the linger to what [`BatchGroup::shorten_linger`] leaves of it.
+const SHORT_LINGER_DIVISOR: u64 = 6;
 
 /// Returns the longest wait of a batch that took `delay_ms` to arrive.
 pub(crate) fn get_linger_ms(delay_ms: u64) -> u64 {
@@ -44,6 +46,16 @@ impl BatchGroup {
     pub(crate) fn insert_urgent(&mut self, batch: u64, linger_ms: u64) {
         self.insert(batch);
         self.linger_ms = Some(linger_ms);
+    }
+
+    /// Limits the remaining wait to a fraction of the linger.
+    pub(crate) fn shorten_linger(&mut self, now_ms: u64) {
+        let due_ms = now_ms + get_linger_ms(self.delay_ms) / SHORT_LINGER_DIVISOR;
+        self.due_ms = Some(self.due_ms.map_or(due_ms, |it| it.min(due_ms)));
+    }
+
+    pub(crate) fn batches(&self) -> &BTreeSet<u64> {
+        &self.batches
     }
 
     /// Removes and returns the batches if the group is complete or due, and otherwise none.

@@ -38,6 +38,8 @@ struct Network {
     votes: SentItems<u64>,
     /// The holder and the batches of each report with acknowledgements, which takes one commit.
     commits: SentItems<Vec<u64>>,
+    /// The payments in a round of `MEMBER`, and of each other member.
+    payment_counts: (usize, usize),
 }
 
 impl Network {
@@ -50,7 +52,12 @@ impl Network {
             block_interval_ms: 200,
             ..Config::new(0, HOLDER_COUNT)
         });
-        let mut network = Self { simulation, votes: Rc::default(), commits: Rc::default() };
+        let mut network = Self {
+            simulation,
+            votes: Rc::default(),
+            commits: Rc::default(),
+            payment_counts: (1, 1),
+        };
         network.set_dealing(TIMELY);
         network.simulation.run_for(3000);
         network
@@ -81,19 +88,26 @@ impl Network {
         });
     }
 
-    /// Has one block order a payment of each member. Returns the time from that block until every holder
+    /// Has one block order the payments of each member. Returns the time from that block until every holder
     /// has voted for the members other than `MEMBER`.
     fn run_round(&mut self, dealing: Dealing) -> u64 {
         self.set_dealing(dealing);
-        let Self { simulation, votes, .. } = self;
-        let first_position = simulation.batches().len() as u64 + 1;
-        let members = (0..MEMBER_COUNT).map(MemberId);
-        let payments = Vec::from_iter(members.map(|member| submit_payment(simulation, member)));
+        let Self { simulation, votes, payment_counts: (own_count, other_count), .. } = self;
+        let last_batch = simulation.batches().last_key_value();
+        let first_position = last_batch.map_or(1, |(first, it)| first + it.batch.size() as u64);
+        let payments = Vec::from_iter((0..MEMBER_COUNT).map(MemberId).flat_map(|member| {
+            simulation.submit_payments(
+                member,
+                if member == MEMBER { *own_count } else { *other_count },
+                0,
+            )
+        }));
         assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().contains_key(&first_position)));
         let batches = simulation.batches().range(first_position..);
         let others =
             Vec::from_iter(batches.filter(|it| it.1.batch.member != MEMBER).map(|it| *it.0));
-        assert_eq!(simulation.batches().len() as u64 + 1 - first_position, u64::from(MEMBER_COUNT));
+        let sizes = simulation.batches().range(first_position..).map(|(_, it)| it.batch.size());
+        assert_eq!((others.len() + 1, sizes.sum()), (MEMBER_COUNT.into(), payments.len()));
         let start_ms = simulation.now_ms();
         assert!(simulation.run_until(TIMEOUT_MS, |_| {
             let vote_count = votes.borrow().iter().filter(|it| others.contains(&it.1)).count();
@@ -158,5 +172,24 @@ fn member_with_slower_proofs_shares_the_commit_and_a_late_one_adds_one() {
         let mut network = Network::start();
         network.run_rounds(Dealing { delay_ms, ..TIMELY }, ROUND_COUNT);
         assert_eq!(network.commits.borrow().len(), expected_count * HOLDER_COUNT * ROUND_COUNT);
+    }
+}
+
+#[test]
+fn large_majority_of_a_block_does_not_wait_for_a_slower_member() {
+    const SLOWER: Dealing = Dealing { delay_ms: 15, ..TIMELY };
+    for (payment_counts, is_wait_expected) in [((12, 12), false), ((40, 12), true), ((1, 4), true)]
+    {
+        let mut network = Network::start();
+        // The congestion windows open, so that one block takes all payments of a round.
+        for member in (0..MEMBER_COUNT).map(MemberId) {
+            network.simulation.submit_payments(member, 200, 0);
+        }
+        network.simulation.run_for(3000);
+        network.payment_counts = payment_counts;
+        let timely_ms = network.run_rounds(TIMELY, 2);
+        let wait_ms = network.run_rounds(SLOWER, 2).saturating_sub(timely_ms);
+        let has_waited = wait_ms + TOLERANCE_MS >= SLOWER.delay_ms;
+        assert_eq!(has_waited, is_wait_expected, "{wait_ms} ms with {payment_counts:?}");
     }
 }
