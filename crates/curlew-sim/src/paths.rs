@@ -75,7 +75,7 @@ impl Uplink {
     fn discard_queue(&mut self, now_ms: f64, recipient: NodeId) {
         self.remove_sent_frames(now_ms);
         let frames = self.queues.remove(&recipient).into_iter().flatten();
-        self.idle_ms -= frames.map(|(end_ms, it)| it.min(end_ms - now_ms)).sum::<f64>();
+        self.idle_ms -= frames.map(|(end_ms, it)| (end_ms - now_ms).clamp(0.0, it)).sum::<f64>();
     }
 
     fn remove_sent_frames(&mut self, now_ms: f64) {
@@ -163,7 +163,7 @@ fn to_key((sender, recipient): (NodeId, NodeId)) -> (NodeId, NodeId) {
 
 #[cfg(test)]
 mod tests {
-    use curlew_messages::genesis::FirmId;
+    use curlew_messages::genesis::{AuditorId, FirmId};
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
@@ -182,6 +182,18 @@ mod tests {
         let conditions =
             LinkConditions { delay_ms: 15, megabits_per_second: Some(8.0), loss_ratio: 0.0 };
         assert_eq!(list_delays(conditions, 3, 10_000), [25, 35, 45]);
+    }
+
+    #[test]
+    fn discarded_queue_never_lengthens_the_uplink_queue() {
+        let [first, second] = [0, 1].map(|id| NodeId::Auditor(AuditorId(id)));
+        let mut uplink = Uplink { megabits_per_second: 8.0, ..Uplink::default() };
+        uplink.send_bytes(0.0, first, 1_000_000);
+        uplink.send_bytes(0.0, second, 1000);
+        uplink.discard_queue(0.0, first);
+        uplink.send_bytes(0.0, second, 1000);
+        uplink.discard_queue(500.0, second);
+        assert!(uplink.idle_ms <= 2.0, "{} ms", uplink.idle_ms);
     }
 
     #[test]
