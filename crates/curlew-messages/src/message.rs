@@ -450,6 +450,9 @@ pub enum Message<'a> {
     /// From an auditor: the reply to [`Self::Ping`], with the same value.
     #[tag(58)]
     Pong(u64),
+    /// From a gateway to an auditor, which ignores it: bytes that measure the link before a [`Self::Ping`].
+    #[tag(110, V5)]
+    Padding(#[serde(with = "serde_bytes")] &'a [u8]),
     /// From a gateway to a witness: asks for the votes that it stores with the batches at these positions.
     #[tag(60)]
     GetStoredVotes(

@@ -2,7 +2,9 @@
 //!
 //! An ordered transaction that waits in a queue runs into the ledger's deadline, and its work is
 //! lost. The window therefore follows the queueing delay of acceptance, and excess load waits
-//! uncommitted. See docs/internals/protocol.md#congestion-control and journal/congestion-control.md.
+//! uncommitted. A pause, a lost packet or a slow holder delays acceptances too, and a smaller window
+//! would not help, so the window stays above what the measured rate of the link needs.
+//! See docs/internals/protocol.md#congestion-control and journal/congestion-control.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +12,15 @@ use curlew_follower::pacing::Now;
 use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
 
+use super::delivery::Delivery;
+use super::padding::PaddingProbe;
 use super::round_trips::RoundTrips;
 
-/// The window shrinks when queueing takes longer than both of these. Like the deadline, the target
+/// The window shrinks when queueing in the uplink takes longer than both of these. Like the deadline, the target
 /// stretches with slow blocks, which a smaller window would not speed up.
 const TARGET_DELAY_MS: f64 = 700.0;
 const TARGET_DELAY_BLOCKS: f64 = 4.0;
-/// It also shrinks beyond this delay, since load can be what makes the blocks slow.
+/// It also shrinks beyond this delay anywhere, since load can be what makes the holders or the blocks slow.
 const MAX_DELAY_MS: f64 = 1500.0;
 /// Takes 2.1 s at 1 Mbit/s. While the window is larger, the uplink is not suspected of delaying less than this.
 const MIN_PROBED_BYTES: f64 = (256 << 10) as f64;
@@ -26,6 +30,14 @@ const INITIAL_WINDOW_BYTES: f64 = (4 << 20) as f64;
 const MAX_WINDOW_BYTES: f64 = (1 << 30) as f64;
 /// A batch that is accepted in time opens the window to what the link sends in this long.
 const JUMP_DURATION_MS: f64 = 1000.0;
+/// The floor of the window is what the link sends in this long, and in this many path delays. That covers
+/// an ordering and an acceptance, with a queue below the target delay.
+const FLOOR_DURATION_MS: f64 = 600.0;
+const FLOOR_PATH_DELAY_COUNT: f64 = 2.5;
+/// Without a new measurement, the floor halves in this time.
+const FLOOR_HALF_LIFE_MS: f64 = 10_000.0;
+/// The link has no standing queue if it holds at most this share of the window.
+const MAX_IDLE_LINK_SHARE: f64 = 0.25;
 /// A shorter queueing delay is mostly the error of the round trips.
 const MIN_QUEUEING_DELAY_MS: f64 = 30.0;
 /// The unused part of the window halves in this time, since the link may have changed. A shorter time makes
@@ -60,6 +72,22 @@ struct Flight {
     delivery: Option<Delivery>,
 }
 
+impl Flight {
+    fn count_undecided_bytes(&self) -> f64 {
+        self.undecided_count as f64 * self.transaction_bytes
+    }
+
+    fn get_delivery_time(&self) -> Option<u64> {
+        self.delivery.as_ref()?.end_ms
+    }
+
+    /// Returns how long the deals waited in the uplink, once their delivery is measured.
+    fn get_uplink_delay_ms(&self, round_trips: &RoundTrips) -> Option<u64> {
+        let delay_ms = self.get_delivery_time()?.saturating_sub(self.probe.as_ref()?.sent_ms);
+        Some(round_trips.subtract_round_trip(delay_ms))
+    }
+}
+
 /// The pings behind the deals of a batch that is overdue, or that was dealt while the window was in use.
 struct Probe {
     sent_ms: u64,
@@ -86,29 +114,6 @@ impl Probe {
     }
 }
 
-/// The deals that the replies to a probe have shown to be delivered.
-struct Delivery {
-    /// The length of each deal without a reply.
-    undelivered: BTreeMap<AuditorId, usize>,
-    /// How many of those may remain at the end. Their holders may be slow or faulty.
-    spare_count: usize,
-    byte_count: usize,
-}
-
-impl Delivery {
-    /// Returns whether the reply of `holder` completes the measurement.
-    fn add_reply(&mut self, holder: AuditorId) -> bool {
-        let Some(length) = self.undelivered.remove(&holder) else { return false };
-        self.byte_count += length;
-        self.undelivered.len() == self.spare_count
-    }
-
-    /// Returns 0 until so many have replied that faulty holders can feign only a third of the bytes.
-    fn get_proved_bytes(&self) -> usize {
-        if self.undelivered.len() <= self.spare_count { self.byte_count } else { 0 }
-    }
-}
-
 /// The closing of a batch whose deals waited too long in this gateway's uplink.
 pub(super) struct UplinkTimeout {
     /// Whether it was the only payment in flight, so that no smaller window can help it.
@@ -126,6 +131,9 @@ pub(super) struct CongestionController {
     /// An unused window decays to this size.
     idle_bytes: f64,
     window_bytes: f64,
+    /// No delay up to [`MAX_DELAY_MS`] shrinks the window below this size.
+    floor_bytes: f64,
+    padding: PaddingProbe,
     /// By first position.
     flights: BTreeMap<u64, Flight>,
     round_trips: RoundTrips,
@@ -146,6 +154,8 @@ impl CongestionController {
             initial_bytes,
             idle_bytes: initial_bytes,
             window_bytes: initial_bytes,
+            floor_bytes: 0.0,
+            padding: PaddingProbe::default(),
             flights: BTreeMap::new(),
             round_trips: RoundTrips::default(),
             pacing_delay_ms: 0.0,
@@ -170,8 +180,7 @@ impl CongestionController {
 
     /// Here and below, `unordered_bytes` are those of the submissions that the ledger has yet to order.
     fn count_bytes_in_flight(&self, unordered_bytes: usize) -> f64 {
-        let ordered =
-            self.flights.values().map(|it| it.undecided_count as f64 * it.transaction_bytes);
+        let ordered = self.flights.values().map(Flight::count_undecided_bytes);
         unordered_bytes as f64 + ordered.sum::<f64>()
     }
 
@@ -244,7 +253,10 @@ impl CongestionController {
             let delay_ms = now.time_ms - flight.ordered_at.time_ms;
             let queueing_ms = self.round_trips.record_decision(delay_ms, is_accepted) as f64;
             let block_count = now.height.saturating_sub(flight.ordered_at.height) as f64;
-            let relative_delay = (queueing_ms / TARGET_DELAY_MS)
+            let uplink_ms = (flight.get_uplink_delay_ms(&self.round_trips))
+                .map_or(queueing_ms, |it| queueing_ms.min(it as f64));
+            let relative_delay = (uplink_ms / TARGET_DELAY_MS
+                + (queueing_ms - uplink_ms) / MAX_DELAY_MS)
                 .min(block_count / TARGET_DELAY_BLOCKS)
                 .max(queueing_ms / MAX_DELAY_MS);
             let slack = (1.0 - relative_delay).max(-1.0);
@@ -258,18 +270,32 @@ impl CongestionController {
             } else if slack < 0.0 {
                 // The delay may be that of a stalled process, so only a timeout of the uplink goes lower.
                 let bound = (flight.peak_bytes * (1.0 + slack / 2.0)).max(self.initial_bytes / 2.0);
-                self.window_bytes = self.window_bytes.min(bound);
+                let floor_bytes = if queueing_ms <= MAX_DELAY_MS { self.floor_bytes } else { 0.0 };
+                self.window_bytes = self.window_bytes.min(bound.max(floor_bytes));
+                self.floor_bytes = self.floor_bytes.min(self.window_bytes);
             } else if is_accepted {
                 let accepted_bytes = accepted_count as f64 * flight.transaction_bytes;
-                let bound = (flight.load_bytes * (1.0 + slack.min(flight.least_slack)))
-                    .max(compute_proved_window(accepted_bytes, queueing_ms));
+                let bound = flight.load_bytes * (1.0 + slack.min(flight.least_slack));
                 self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
+                self.is_congested = false;
+                self.record_rate(accepted_bytes, queueing_ms);
             }
             self.flights.values_mut().for_each(|it| it.least_slack = it.least_slack.min(slack));
             self.pacing_delay_ms = (delay_ms as f64).min(MAX_PACING_DELAY_MS);
             self.is_congested = slack < 0.0;
         }
         is_finished.then(|| self.finish_flight(batch))?
+    }
+
+    /// Records that the link has sent `byte_count` bytes within `queueing_ms`, so it is at least that fast.
+    fn record_rate(&mut self, byte_count: f64, queueing_ms: f64) {
+        let rate = byte_count / queueing_ms.max(MIN_QUEUEING_DELAY_MS);
+        let path_ms = self.round_trips.get_path_delay_ms() as f64;
+        let floor_bytes = rate * (FLOOR_DURATION_MS + FLOOR_PATH_DELAY_COUNT * path_ms);
+        self.floor_bytes = self.floor_bytes.max(floor_bytes);
+        let jump_bytes = if self.is_congested { 0.0 } else { rate * JUMP_DURATION_MS };
+        self.window_bytes =
+            self.window_bytes.max(floor_bytes.max(jump_bytes)).min(MAX_WINDOW_BYTES);
     }
 
     fn finish_flight(&mut self, batch: u64) -> Option<UplinkTimeout> {
@@ -303,6 +329,38 @@ impl CongestionController {
             .then(|| self.create_ping_time(now_ms))
     }
 
+    /// Returns the length of the padding for each of the connected `auditors`, and the time in the ping behind it.
+    pub(super) fn poll_padding(
+        &mut self,
+        now_ms: u64,
+        unordered_bytes: usize,
+        auditors: &BTreeSet<AuditorId>,
+    ) -> Option<(usize, u64)> {
+        let byte_count = self.padding.get_due_bytes(now_ms, self.window_bytes)?;
+        let undelivered = self.flights.values().filter(|it| it.get_delivery_time().is_none());
+        let undelivered_bytes: f64 = undelivered.map(Flight::count_undecided_bytes).sum();
+        if auditors.len() < ACCEPTANCE_QUORUM
+            || !self.is_window_in_use(unordered_bytes)
+            || undelivered_bytes > MAX_IDLE_LINK_SHARE * self.window_bytes
+            || self.window_bytes >= MAX_WINDOW_BYTES
+        {
+            return None;
+        }
+        let sent_ms = self.create_ping_time(now_ms);
+        Some((self.padding.start_round(sent_ms, byte_count, auditors), sent_ms))
+    }
+
+    /// Returns from when a late seat of `batch` is worth a substitute. The second deal would wait in the uplink as
+    /// long as the first ones did and delay all later ones, so the holder gets that time too.
+    pub(super) fn get_substitution_time(&self, batch: u64) -> u64 {
+        let Some(flight) = self.flights.get(&batch).filter(|it| it.delivery.is_some()) else {
+            return 0;
+        };
+        let max_ms = flight.ordered_at.time_ms + self.acceptance_timeout_ms / 2;
+        (flight.get_delivery_time().zip(flight.get_uplink_delay_ms(&self.round_trips)))
+            .map_or(max_ms, |(end_ms, delay_ms)| max_ms.min(end_ms + delay_ms))
+    }
+
     /// Records that the deals of `batch` are sent, with each of the `deal_lengths` to a connected holder. Returns
     /// the pings that must follow them.
     pub(super) fn record_deals(
@@ -312,18 +370,14 @@ impl CongestionController {
         unordered_bytes: usize,
         deal_lengths: BTreeMap<AuditorId, usize>,
     ) -> Option<Pings> {
-        if self.is_congested
-            || deal_lengths.len() < ACCEPTANCE_QUORUM
-            || !self.is_window_in_use(unordered_bytes)
-        {
+        if deal_lengths.len() < ACCEPTANCE_QUORUM || !self.is_window_in_use(unordered_bytes) {
             return None;
         }
         let sent_ms = self.create_ping_time(now_ms);
         let holders = BTreeSet::from_iter(deal_lengths.keys().copied());
         let flight = self.flights.get_mut(&batch)?;
         flight.probe = Some(Probe::new(sent_ms, holders.clone()));
-        let spare_count = holders.len() / 4;
-        flight.delivery = Some(Delivery { undelivered: deal_lengths, spare_count, byte_count: 0 });
+        flight.delivery = Some(Delivery::new(deal_lengths));
         Some((sent_ms, holders))
     }
 
@@ -340,6 +394,7 @@ impl CongestionController {
         let unused_bytes = (self.window_bytes - used_bytes).max(0.0);
         self.window_bytes -=
             unused_bytes * (1.0 - (-(elapsed_ms as f64) / IDLE_HALF_LIFE_MS).exp2());
+        self.floor_bytes *= (-(elapsed_ms as f64) / FLOOR_HALF_LIFE_MS).exp2();
 
         let (step_ms, mut recipients) = (self.acceptance_timeout_ms / 3, BTreeSet::new());
         let sent_ms = self.create_ping_time(now_ms);
@@ -360,6 +415,7 @@ impl CongestionController {
                     probe.has_timed_out = true;
                     let bound = flight.load_bytes.min(self.initial_bytes) / 2.0;
                     (self.window_bytes, self.is_congested) = (self.window_bytes.min(bound), true);
+                    self.floor_bytes = 0.0;
                 }
                 _ => {}
             }
@@ -380,16 +436,23 @@ impl CongestionController {
                 continue;
             };
             probe.awaited.remove(&auditor);
-            has_sample |= flight.delivery.as_mut().is_some_and(|it| it.add_reply(auditor));
+            has_sample |= flight.delivery.as_mut().is_some_and(|it| it.add_reply(now_ms, auditor));
         }
-        if has_sample && !self.is_congested {
+        if has_sample {
             self.open_window_to_deliveries(now_ms);
+        }
+        // A token bucket would pass a smaller round at any rate.
+        if let Some((byte_count, queueing_ms)) =
+            self.padding.handle_pong(now_ms, auditor, sent_ms, &self.round_trips)
+            && byte_count >= self.initial_bytes / 2.0
+        {
+            self.record_rate(byte_count, queueing_ms);
         }
     }
 
     /// Batches that were sent together share the link, so each counts with those that followed it.
     fn open_window_to_deliveries(&mut self, now_ms: u64) {
-        let (mut byte_count, mut start_ms) = (0, now_ms);
+        let (mut byte_count, mut start_ms, mut samples) = (0, now_ms, Vec::new());
         let flights = self.flights.values().rev();
         for (probe, delivery) in
             flights.filter_map(|it| it.probe.as_ref().zip(it.delivery.as_ref()))
@@ -397,8 +460,10 @@ impl CongestionController {
             byte_count += delivery.get_proved_bytes();
             start_ms = start_ms.min(probe.sent_ms);
             let queueing_ms = self.round_trips.subtract_round_trip(now_ms - start_ms);
-            let bound = compute_proved_window(byte_count as f64, queueing_ms as f64);
-            self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
+            samples.push((byte_count as f64, queueing_ms as f64));
+        }
+        for (byte_count, queueing_ms) in samples {
+            self.record_rate(byte_count, queueing_ms);
         }
     }
 
@@ -410,251 +475,5 @@ impl CongestionController {
     }
 }
 
-/// The link has sent `byte_count` bytes within `queueing_ms`, so it is at least that fast.
-fn compute_proved_window(byte_count: f64, queueing_ms: f64) -> f64 {
-    byte_count / queueing_ms.max(MIN_QUEUEING_DELAY_MS) * JUMP_DURATION_MS
-}
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PAYMENT_BYTES: usize = 32 << 10;
-
-    /// A controller with a clock.
-    struct Harness {
-        controller: CongestionController,
-        now: Now,
-        /// The connected holders of each batch.
-        holder_count: u16,
-    }
-
-    impl Harness {
-        fn new(round_trip_ms: u64) -> Self {
-            let mut controller = CongestionController::new(3000, 1);
-            (0..12).for_each(|id| controller.handle_pong(round_trip_ms, AuditorId(id), 0));
-            Self { controller, now: Now::default(), holder_count: 10 }
-        }
-
-        fn advance(&mut self, duration_ms: u64, block_count: u64) {
-            self.now.time_ms += duration_ms;
-            self.now.height += block_count;
-        }
-
-        /// Orders `byte_count` bytes as `batch_count` batches, and accepts them after `delay_ms` and `block_count` blocks.
-        fn run_round(
-            &mut self,
-            byte_count: usize,
-            batch_count: u64,
-            delay_ms: u64,
-            block_count: u64,
-        ) {
-            let batch_bytes = byte_count / batch_count as usize;
-            for batch in 0..batch_count {
-                self.controller.record_submission(self.now.time_ms, batch_bytes, 0);
-                self.controller.record_ordering(self.now, batch, 100, batch_bytes, 0);
-            }
-            self.advance(delay_ms, block_count);
-            for batch in 0..batch_count {
-                self.controller.record_decisions(self.now, batch, 100, false);
-            }
-        }
-
-        /// Orders a full window for the holders, of which `reply_count` answer the probe, and refuses it.
-        fn refuse_window(&mut self, reply_count: u16) -> Option<UplinkTimeout> {
-            let holder_count = self.holder_count;
-            let list_holders = |_| Some((0..holder_count).map(AuditorId).collect());
-            self.controller.record_ordering(self.now, 0, 100, self.get_window(), 0);
-            for _ in 0..30 {
-                self.advance(100, 1);
-                let now_ms = self.now.time_ms;
-                let (sent_ms, holders) = self.controller.handle_tick(now_ms, 0, list_holders);
-                for holder in holders.into_iter().take(reply_count.into()) {
-                    self.controller.handle_pong(now_ms, holder, sent_ms);
-                }
-            }
-            self.controller.record_decisions(self.now, 0, 0, true)
-        }
-
-        /// Orders a batch and deals it to 12 holders. Returns the time in the pings behind the deals.
-        fn deal_batch(&mut self, byte_count: usize) -> Option<u64> {
-            let batch = self.controller.flights.len() as u64;
-            self.controller.record_ordering(self.now, batch, 128, byte_count, 0);
-            // The last 4 deals are twice as long as the others.
-            let deal_lengths =
-                (0..12).map(|id| (AuditorId(id), byte_count / if id < 8 { 16 } else { 8 }));
-            Some(
-                self.controller.record_deals(self.now.time_ms, batch, 0, deal_lengths.collect())?.0,
-            )
-        }
-
-        fn reply_to_ping(&mut self, sent_ms: u64, delay_ms: u64, reply_count: u16) {
-            for holder in (0..reply_count).map(AuditorId) {
-                self.controller.handle_pong(sent_ms + delay_ms, holder, sent_ms);
-            }
-        }
-
-        fn get_window(&self) -> usize {
-            self.controller.window_bytes()
-        }
-    }
-
-    #[test]
-    fn distance_does_not_shrink_the_window() {
-        let mut harness = Harness::new(500);
-        (0..10).for_each(|_| harness.run_round(harness.get_window(), 1, 1000, 10));
-        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
-    }
-
-    #[test]
-    fn batch_that_is_refused_at_its_ordering_does_not_hide_the_distance() {
-        let mut harness = Harness::new(500);
-        harness.controller.record_ordering(harness.now, 0, 1, PAYMENT_BYTES, 0);
-        harness.controller.record_decisions(harness.now, 0, 0, true);
-        (0..10).for_each(|_| harness.run_round(harness.get_window(), 1, 1000, 10));
-        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
-    }
-
-    #[test]
-    fn slow_blocks_do_not_shrink_the_window() {
-        let mut harness = Harness::new(0);
-        harness.run_round(100 * PAYMENT_BYTES, 1, 1500, 3);
-        assert_eq!(harness.get_window(), 4 << 20);
-    }
-
-    #[test]
-    fn delay_near_the_deadline_halves_the_window_once_however_few_blocks_it_took() {
-        let mut harness = Harness::new(0);
-        harness.controller.window_bytes = (128 << 20) as f64;
-        harness.run_round(128 << 20, 16, 3000, 3);
-        assert_eq!(harness.get_window(), 64 << 20);
-    }
-
-    #[test]
-    fn window_converges_to_the_capacity_times_the_target_delay() {
-        for bytes_per_ms in [1, 5, 15].map(|count| count * PAYMENT_BYTES) {
-            let mut harness = Harness::new(0);
-            for _ in 0..30 {
-                let window = harness.get_window();
-                harness.run_round(window, 8, (window / bytes_per_ms) as u64, 20);
-            }
-            let window = harness.get_window();
-            assert!(window.abs_diff(700 * bytes_per_ms) <= 20 * PAYMENT_BYTES, "{window}");
-        }
-    }
-
-    #[test]
-    fn fast_link_opens_the_window_in_two_rounds_at_any_distance() {
-        for round_trip_ms in [0, 30, 100] {
-            let mut harness = Harness::new(round_trip_ms);
-            (0..2).for_each(|_| {
-                harness.run_round(harness.get_window(), 1, 2 * round_trip_ms + 50, 2)
-            });
-            assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
-        }
-    }
-
-    #[test]
-    fn full_window_reaches_its_bound_within_a_few_slow_blocks() {
-        let mut harness = Harness::new(0);
-        harness.controller.window_bytes = MAX_WINDOW_BYTES / 8.0;
-        (0..6).for_each(|_| harness.run_round(harness.get_window(), 1, 500, 2));
-        assert_eq!(harness.get_window(), MAX_WINDOW_BYTES as usize);
-    }
-
-    #[test]
-    fn unused_window_does_not_grow() {
-        let mut harness = Harness::new(0);
-        (0..10_000).for_each(|_| harness.run_round(20 * PAYMENT_BYTES, 2, 100, 2));
-        assert_eq!(harness.get_window(), 4 << 20);
-    }
-
-    #[test]
-    fn idle_window_outlasts_a_pause_and_returns_to_its_initial_size() {
-        let mut harness = Harness::new(0);
-        harness.run_round(4 << 20, 1, 50, 1);
-        assert_eq!(harness.get_window(), 80 << 20);
-        for (now_ms, expected_mib) in [(60_000, 42), (1_800_000, 4)] {
-            harness.controller.handle_tick(now_ms, 0, |_| None);
-            assert_eq!(harness.get_window(), expected_mib << 20);
-        }
-    }
-
-    #[test]
-    fn delivery_to_three_quarters_of_the_holders_opens_the_window_before_the_decision() {
-        for (reply_count, expected_mib) in [(8, 4), (9, 50), (12, 50)] {
-            let mut harness = Harness::new(30);
-            let sent_ms = harness.deal_batch(4 << 20).unwrap();
-            harness.reply_to_ping(sent_ms, 80, reply_count);
-            assert_eq!(harness.get_window(), expected_mib << 20, "{reply_count} replies");
-        }
-    }
-
-    #[test]
-    fn batches_that_were_sent_together_prove_the_sum_of_their_rates() {
-        let mut harness = Harness::new(30);
-        let sent_times_ms = [(); 2].map(|()| harness.deal_batch(2 << 20).unwrap());
-        harness.reply_to_ping(sent_times_ms[1], 80 + sent_times_ms[0] - sent_times_ms[1], 9);
-        assert_eq!(harness.get_window(), 50 << 20);
-    }
-
-    #[test]
-    fn reply_to_a_ping_before_the_deals_shows_no_delivery() {
-        let mut harness = Harness::new(30);
-        let sent_ms = harness.controller.poll_round_trip_ping(0, 4 << 20).unwrap();
-        harness.deal_batch(4 << 20).unwrap();
-        harness.reply_to_ping(sent_ms, 30, 12);
-        assert_eq!(harness.get_window(), 4 << 20);
-    }
-
-    #[test]
-    fn disconnections_show_no_delivery() {
-        let mut harness = Harness::new(30);
-        let sent_ms = harness.deal_batch(4 << 20).unwrap();
-        (1..12).for_each(|id| harness.controller.handle_disconnection(AuditorId(id)));
-        harness.reply_to_ping(sent_ms, 30, 1);
-        assert_eq!(harness.get_window(), 4 << 20);
-    }
-
-    #[test]
-    fn delivery_is_not_measured_for_an_unused_window_or_after_a_late_decision() {
-        assert_eq!(Harness::new(30).deal_batch(1 << 20), None);
-        let mut harness = Harness::new(30);
-        harness.run_round(4 << 20, 1, 1000, 20);
-        assert_eq!(harness.deal_batch(4 << 20), None);
-    }
-
-    #[test]
-    fn late_ping_of_a_stalled_gateway_gets_its_whole_timeout() {
-        let (mut harness, list_holders) = (Harness::new(0), |_| Some([AuditorId(0)].into()));
-        harness.controller.record_ordering(harness.now, 0, 100, 4 << 20, 0);
-        assert_eq!(harness.controller.handle_tick(2500, 0, list_holders).1.len(), 1);
-        for (now_ms, expected_bytes) in [(3400, 4 << 20), (3500, 2 << 20)] {
-            harness.controller.handle_tick(now_ms, 0, list_holders);
-            assert_eq!(harness.get_window(), expected_bytes);
-        }
-    }
-
-    #[test]
-    fn outage_of_the_auditors_opens_the_window_unless_the_uplink_times_out() {
-        let mut harness = Harness { holder_count: 5, ..Harness::new(0) };
-        for expected_mib in [8, 16, 32] {
-            assert!(harness.refuse_window(5).is_none());
-            assert_eq!(harness.get_window(), expected_mib << 20);
-        }
-        assert!(harness.refuse_window(2).is_some());
-        assert_eq!(harness.get_window(), 2 << 20);
-    }
-
-    #[test]
-    fn only_a_timeout_of_the_uplink_shrinks_the_window_below_half_of_its_initial_size() {
-        let mut harness = Harness::new(0);
-        for _ in 0..3 {
-            assert!(harness.refuse_window(5).is_none());
-            assert_eq!(harness.get_window(), 2 << 20);
-        }
-        let timeout = harness.refuse_window(4).unwrap();
-        assert_eq!(timeout.queued_holders, (4..10).map(AuditorId).collect());
-        assert_eq!(harness.get_window(), 1 << 20);
-    }
-}
+mod tests;

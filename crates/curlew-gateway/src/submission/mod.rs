@@ -4,8 +4,10 @@ mod batches;
 mod congestion;
 mod deal_frame;
 pub(crate) mod dealer;
+mod delivery;
 pub(crate) mod jobs;
 pub(crate) mod own_batch;
+mod padding;
 pub(crate) mod payments;
 pub(crate) mod pipeline;
 pub(crate) mod placeholders;
@@ -28,6 +30,7 @@ use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::day::BarReason;
 use curlew_messages::message::{Message, Outbox};
+use curlew_messages::protocol::ProtocolVersion;
 
 use self::congestion::CongestionController;
 use self::jobs::{Job, JobOutput, Output};
@@ -153,6 +156,15 @@ impl Submissions {
         let unordered_bytes = pipeline.count_unordered_bytes();
         if let Some(sent_ms) = self.congestion.poll_round_trip_ping(now.time_ms, unordered_bytes) {
             send_pings(sent_ms, &ledger.connected_auditors, outbox);
+        }
+        let auditors = &ledger.connected_auditors;
+        if ledger.network.member_version() >= ProtocolVersion::V5
+            && let Some((length, sent_ms)) =
+                self.congestion.poll_padding(now.time_ms, unordered_bytes, auditors)
+        {
+            let frame = Message::Padding(&vec![0; length]).to_frame();
+            auditors.iter().for_each(|&id| outbox.send_frame(NodeId::Auditor(id), frame.clone()));
+            send_pings(sent_ms, auditors, outbox);
         }
     }
 

@@ -51,7 +51,8 @@ impl RoundTrips {
         delay_ms.saturating_sub(self.get_path_delay_ms() / 2)
     }
 
-    fn get_path_delay_ms(&self) -> u64 {
+    /// Returns two round trips to the median auditor.
+    pub(super) fn get_path_delay_ms(&self) -> u64 {
         // No minority of auditors can move the median outside the others' range.
         let median_ms = self.least_times_ms.values().sorted().nth(self.least_times_ms.len() / 2);
         let max_ms = self.least_acceptance_ms.unwrap_or(u64::MAX).min(MAX_PATH_DELAY_MS);

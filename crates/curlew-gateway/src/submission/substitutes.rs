@@ -58,6 +58,9 @@ impl Submissions {
         };
         let Substitutes { notices, late_seats, timeout_ms, .. } = substitutes;
         notices.insert(witness, seats);
+        if now_ms < self.congestion.get_substitution_time(batch) {
+            return;
+        }
         let seats =
             SeatMap::find_common(notices.values(), ledger.network.max_faulty_firm_count() + 1);
         let mut due_seats = SeatMap::default();

@@ -18,11 +18,20 @@ fn start_with_uplink(
     round_trip_ms: u64,
     replica_count: usize,
 ) -> Simulation {
+    let config = Config { replica_count, ..Config::new(0, 10) };
+    start_from_config(config, megabits_per_second, round_trip_ms)
+}
+
+/// Starts a network with 1,000 Mbit/s and a round trip of 100 ms, whose member version has no padding.
+fn start_without_padding() -> Simulation {
+    start_from_config(Config { genesis_version: 4, ..Config::new(0, 10) }, 1000.0, 100)
+}
+
+fn start_from_config(config: Config, megabits_per_second: f64, round_trip_ms: u64) -> Simulation {
     let link_conditions =
         LinkConditions { delay_ms: round_trip_ms / 2, ..LinkConditions::default() };
-    let config =
-        Config { link_conditions, replica_count, max_link_delay_ms: 1, ..Config::new(0, 10) };
-    let mut simulation = start_simulation(config);
+    let mut simulation =
+        start_simulation(Config { link_conditions, max_link_delay_ms: 1, ..config });
     let policy = &simulation.policies()[0];
     let policy =
         Policy::new(policy.member_count(), policy.limit_rows().to_vec(), [], SizeClass::Twelve);
@@ -307,7 +316,7 @@ fn payments_are_refused_if_the_uplink_cannot_send_one_in_time() {
 #[test]
 fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
     let measure_burst = |configured_rate: Option<_>, idle_ms| {
-        let mut simulation = start_with_uplink(1000.0, 100, 1);
+        let mut simulation = start_without_padding();
         configured_rate.inspect(|&rate| simulation.set_uplink_rate(GATEWAY, rate));
         simulation.run_for(idle_ms);
         let payments = simulation.submit_payments(MEMBER, 500, 0);
@@ -325,6 +334,36 @@ fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
     });
     // A further ordering takes 5, during which the first batch is sent.
     assert!(gains_ms.iter().sum::<u64>() >= 200 * gains_ms.len() as u64, "{gains_ms:?}");
+}
+
+#[test]
+fn first_burst_takes_one_round_whether_or_not_the_uplink_rate_is_configured() {
+    for (configured_rate, idle_ms) in [(None, 20_000), (None, 20_500), (Some(1000), 20_250)] {
+        let mut simulation = start_with_uplink(1000.0, 100, 1);
+        configured_rate.inspect(|&rate| simulation.set_uplink_rate(GATEWAY, rate));
+        simulation.run_for(idle_ms);
+        let payments = simulation.submit_payments(MEMBER, 500, 0);
+        let duration_ms = wait_for_verdicts(&mut simulation, &payments);
+        assert!(duration_ms <= 950, "{duration_ms} ms");
+        assert_eq!(count_refused_attempts(&simulation), 0);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn delay_outside_the_uplink_does_not_collapse_the_throughput() {
+    let mut simulation = start_with_uplink(100.0, 30, 1);
+    simulation.set_frame_delay(|_, _, frame| match decode_entry(frame) {
+        Some(EntryBody::Report(_)) => 800,
+        _ => 0,
+    });
+    let payments = simulation.submit_payments(MEMBER, 4000, 0);
+    let duration_ms = wait_for_verdicts(&mut simulation, &payments);
+    let utilization = get_sending_time_ms(&simulation, payments.len(), 100.0) / duration_ms as f64;
+    // The first and the last round leave the link idle for a fifth of the time.
+    assert!(utilization >= 0.6, "the shares used {utilization} of the uplink");
+    assert_eq!(count_refused_attempts(&simulation), 0);
+    assert_clean(simulation);
 }
 
 #[test]
@@ -346,7 +385,7 @@ fn fast_uplink_orders_a_first_burst_before_slow_holders_acknowledge_any_of_it() 
 
 #[test]
 fn burst_after_a_pause_needs_no_new_measurement() {
-    let mut simulation = start_with_uplink(1000.0, 100, 1);
+    let mut simulation = start_without_padding();
     let durations_ms = [(); 2].map(|()| {
         simulation.run_for(20_000);
         let payments = simulation.submit_payments(MEMBER, 500, 0);
