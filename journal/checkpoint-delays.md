@@ -104,7 +104,7 @@ because they send each message over three links instead of one; their cost in ti
 
 | change | before | after |
 | --- | --- | --- |
-| kept limits: `repro_late_breach_with_many_groups.py` | 83 and 90 s, by its report | 22 s, one run |
+| kept limits: `repro_late_breach_with_many_groups.py` | 83 and 90 s, by its report | 22 and 20 s |
 | extended retries: two lies beside a void window, simulated | 63 s | under 60 s |
 | extended retries: a crash with outliers of 3.4 s, 200 simulated seeds | the test ended at a seed of 61 s | median 31 s; 2 seeds take 61 and 62 s |
 | also second copies from the start of a small tag check | | median 31 s, at most 55 s |

@@ -13,4 +13,4 @@
 
 **Tests.** In `checkpoint` of the job tests: `new_sanctions_list_causes_no_verdict_and_no_stale_pass`, `passes_share_their_rounds_and_an_error_in_the_last_partition_opens_nothing`, `partial_checkpoints`,
 and the former expected failures `breach_shows_within_sixty_seconds_after_three_computations_with_long_outliers` and `breach_shows_within_sixty_seconds_at_peak_load_with_a_void_window_and_two_lies`.
-Only the last two were run without the fix. `repro_late_breach_with_many_groups.py` exits with 0.
+Each fails without its fix. `repro_late_breach_with_many_groups.py` exits with 0.
