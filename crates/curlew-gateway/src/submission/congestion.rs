@@ -63,6 +63,8 @@ struct Flight {
     load_bytes: f64,
     /// The most bytes in flight since then.
     peak_bytes: f64,
+    /// The bytes of the earlier batches that are accepted since then. Only those have shown that they pass the link.
+    passed_bytes: f64,
     /// The least slack of the batches that were decided since its ordering. A small batch that follows a
     /// large one has a short delay, although the load is high.
     least_slack: f64,
@@ -133,6 +135,9 @@ pub(super) struct CongestionController {
     window_bytes: f64,
     /// No delay up to [`MAX_DELAY_MS`] shrinks the window below this size.
     floor_bytes: f64,
+    /// After a longer delay, the floor stays within the loads that were accepted in time. The holders may be
+    /// slower than the link.
+    max_floor_bytes: f64,
     padding: PaddingProbe,
     /// By first position.
     flights: BTreeMap<u64, Flight>,
@@ -140,7 +145,7 @@ pub(super) struct CongestionController {
     /// The delay of the latest sample, or 0.
     pacing_delay_ms: f64,
     paced_until_ms: f64,
-    /// Whether the latest sample exceeded the target delay.
+    /// Whether the latest sample exceeded the target delay, in the uplink or elsewhere.
     is_congested: bool,
     last_ping_ms: u64,
     last_tick_ms: u64,
@@ -155,6 +160,7 @@ impl CongestionController {
             idle_bytes: initial_bytes,
             window_bytes: initial_bytes,
             floor_bytes: 0.0,
+            max_floor_bytes: MAX_WINDOW_BYTES,
             padding: PaddingProbe::default(),
             flights: BTreeMap::new(),
             round_trips: RoundTrips::default(),
@@ -227,6 +233,7 @@ impl CongestionController {
             transaction_bytes: byte_count as f64 / transaction_count as f64,
             load_bytes,
             peak_bytes: load_bytes,
+            passed_bytes: 0.0,
             least_slack: 1.0,
             is_sampled: false,
             probe: None,
@@ -255,11 +262,17 @@ impl CongestionController {
             let block_count = now.height.saturating_sub(flight.ordered_at.height) as f64;
             let uplink_ms = (flight.get_uplink_delay_ms(&self.round_trips))
                 .map_or(queueing_ms, |it| queueing_ms.min(it as f64));
-            let relative_delay = (uplink_ms / TARGET_DELAY_MS
-                + (queueing_ms - uplink_ms) / MAX_DELAY_MS)
-                .min(block_count / TARGET_DELAY_BLOCKS)
-                .max(queueing_ms / MAX_DELAY_MS);
-            let slack = (1.0 - relative_delay).max(-1.0);
+            let compute_slack = |uplink_ms: f64| {
+                let relative_delay = (uplink_ms / TARGET_DELAY_MS
+                    + (queueing_ms - uplink_ms) / MAX_DELAY_MS)
+                    .min(block_count / TARGET_DELAY_BLOCKS)
+                    .max(queueing_ms / MAX_DELAY_MS);
+                (1.0 - relative_delay).max(-1.0)
+            };
+            let slack = compute_slack(uplink_ms);
+            if is_accepted && queueing_ms <= MAX_DELAY_MS {
+                self.max_floor_bytes = self.max_floor_bytes.max(flight.load_bytes);
+            }
             // No bound follows from the window, so the batches of one round do not compound.
             if !is_accepted && flight.probe.as_ref().is_some_and(Probe::shows_outage) {
                 // The delay says nothing about the load, and a small window would delay the refusals.
@@ -270,19 +283,24 @@ impl CongestionController {
             } else if slack < 0.0 {
                 // The delay may be that of a stalled process, so only a timeout of the uplink goes lower.
                 let bound = (flight.peak_bytes * (1.0 + slack / 2.0)).max(self.initial_bytes / 2.0);
-                let floor_bytes = if queueing_ms <= MAX_DELAY_MS { self.floor_bytes } else { 0.0 };
-                self.window_bytes = self.window_bytes.min(bound.max(floor_bytes));
-                self.floor_bytes = self.floor_bytes.min(self.window_bytes);
+                if queueing_ms > MAX_DELAY_MS {
+                    self.max_floor_bytes = self.window_bytes.min(bound);
+                    self.floor_bytes = self.floor_bytes.min(self.max_floor_bytes);
+                }
+                self.window_bytes = self.window_bytes.min(bound.max(self.floor_bytes));
             } else if is_accepted {
                 let accepted_bytes = accepted_count as f64 * flight.transaction_bytes;
-                let bound = flight.load_bytes * (1.0 + slack.min(flight.least_slack));
+                let batch_bytes = flight.transaction_count as f64 * flight.transaction_bytes;
+                let bound = flight.load_bytes
+                    + slack.min(flight.least_slack) * (flight.passed_bytes + batch_bytes);
+                self.flights.range_mut(batch..).for_each(|(_, it)| it.passed_bytes += batch_bytes);
                 self.window_bytes = self.window_bytes.max(bound).min(MAX_WINDOW_BYTES);
-                self.is_congested = false;
+                self.is_congested = compute_slack(queueing_ms) < 0.0;
                 self.record_rate(accepted_bytes, queueing_ms);
             }
             self.flights.values_mut().for_each(|it| it.least_slack = it.least_slack.min(slack));
             self.pacing_delay_ms = (delay_ms as f64).min(MAX_PACING_DELAY_MS);
-            self.is_congested = slack < 0.0;
+            self.is_congested = compute_slack(queueing_ms) < 0.0;
         }
         is_finished.then(|| self.finish_flight(batch))?
     }
@@ -291,7 +309,8 @@ impl CongestionController {
     fn record_rate(&mut self, byte_count: f64, queueing_ms: f64) {
         let rate = byte_count / queueing_ms.max(MIN_QUEUEING_DELAY_MS);
         let path_ms = self.round_trips.get_path_delay_ms() as f64;
-        let floor_bytes = rate * (FLOOR_DURATION_MS + FLOOR_PATH_DELAY_COUNT * path_ms);
+        let floor_bytes = (rate * (FLOOR_DURATION_MS + FLOOR_PATH_DELAY_COUNT * path_ms))
+            .min(self.max_floor_bytes);
         self.floor_bytes = self.floor_bytes.max(floor_bytes);
         let jump_bytes = if self.is_congested { 0.0 } else { rate * JUMP_DURATION_MS };
         self.window_bytes =
@@ -356,7 +375,8 @@ impl CongestionController {
         let Some(flight) = self.flights.get(&batch).filter(|it| it.delivery.is_some()) else {
             return 0;
         };
-        let max_ms = flight.ordered_at.time_ms + self.acceptance_timeout_ms / 2;
+        // The first substitute may be faulty, so two further rounds must precede the deadline.
+        let max_ms = flight.ordered_at.time_ms + self.acceptance_timeout_ms / 4;
         (flight.get_delivery_time().zip(flight.get_uplink_delay_ms(&self.round_trips)))
             .map_or(max_ms, |(end_ms, delay_ms)| max_ms.min(end_ms + delay_ms))
     }
@@ -415,7 +435,7 @@ impl CongestionController {
                     probe.has_timed_out = true;
                     let bound = flight.load_bytes.min(self.initial_bytes) / 2.0;
                     (self.window_bytes, self.is_congested) = (self.window_bytes.min(bound), true);
-                    self.floor_bytes = 0.0;
+                    (self.floor_bytes, self.max_floor_bytes) = (0.0, self.window_bytes);
                 }
                 _ => {}
             }

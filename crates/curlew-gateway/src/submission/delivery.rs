@@ -17,7 +17,7 @@ pub(super) struct Delivery {
 
 impl Delivery {
     pub(super) fn new(frame_lengths: BTreeMap<AuditorId, usize>) -> Self {
-        let spare_count = frame_lengths.len() / 4;
+        let spare_count = frame_lengths.len().saturating_sub(1) / 3;
         Self { undelivered: frame_lengths, spare_count, byte_count: 0, end_ms: None }
     }
 
@@ -32,7 +32,7 @@ impl Delivery {
         is_complete
     }
 
-    /// Returns 0 until so many have replied that faulty auditors can feign only a third of the bytes.
+    /// Returns 0 until over two thirds have replied, since faulty auditors can reply before their frames arrive.
     pub(super) fn get_proved_bytes(&self) -> usize {
         self.end_ms.map_or(0, |_| self.byte_count)
     }

@@ -58,18 +58,20 @@ impl Submissions {
         };
         let Substitutes { notices, late_seats, timeout_ms, .. } = substitutes;
         notices.insert(witness, seats);
-        if now_ms < self.congestion.get_substitution_time(batch) {
-            return;
-        }
         let seats =
             SeatMap::find_common(notices.values(), ledger.network.max_faulty_firm_count() + 1);
-        let mut due_seats = SeatMap::default();
+        let (mut due_seats, start_ms) =
+            (SeatMap::default(), self.congestion.get_substitution_time(batch));
         for (index, seat) in seats.iter() {
             let Some(committee) = assignment.committees.get(index) else { continue };
+            let timeout_ms = *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
+            if now_ms < start_ms {
+                return;
+            }
             self.late_auditors.insert(committee.auditors()[seat.index()]);
             let late = late_seats.entry(index).or_insert(LateSeat { seat, due_ms: 0 });
             if now_ms >= late.due_ms {
-                late.due_ms = now_ms + *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
+                late.due_ms = now_ms + timeout_ms;
                 due_seats.insert(index, late.seat);
             }
         }

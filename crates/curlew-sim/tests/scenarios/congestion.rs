@@ -337,14 +337,16 @@ fn configured_uplink_rate_orders_a_burst_after_an_idle_period_in_one_round() {
 }
 
 #[test]
-fn first_burst_takes_one_round_whether_or_not_the_uplink_rate_is_configured() {
+fn each_burst_takes_one_round_whether_or_not_the_uplink_rate_is_configured() {
     for (configured_rate, idle_ms) in [(None, 20_000), (None, 20_500), (Some(1000), 20_250)] {
         let mut simulation = start_with_uplink(1000.0, 100, 1);
         configured_rate.inspect(|&rate| simulation.set_uplink_rate(GATEWAY, rate));
-        simulation.run_for(idle_ms);
-        let payments = simulation.submit_payments(MEMBER, 500, 0);
-        let duration_ms = wait_for_verdicts(&mut simulation, &payments);
-        assert!(duration_ms <= 950, "{duration_ms} ms");
+        for _ in 0..2 {
+            simulation.run_for(idle_ms);
+            let payments = simulation.submit_payments(MEMBER, 500, 0);
+            let duration_ms = wait_for_verdicts(&mut simulation, &payments);
+            assert!(duration_ms <= 950, "{duration_ms} ms");
+        }
         assert_eq!(count_refused_attempts(&simulation), 0);
         assert_clean(simulation);
     }

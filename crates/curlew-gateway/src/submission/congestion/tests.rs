@@ -240,6 +240,12 @@ fn delay_near_the_deadline_shrinks_the_window_below_its_floor() {
     let window = harness.get_window();
     harness.run_round(window, 8, 2000, 20);
     assert!(harness.get_window() <= window / 2);
+    // The holders may be slower than the link, whose rate therefore does not reopen the window.
+    let sent_ms = harness.deal_batch(window).unwrap();
+    harness.reply_to_ping(sent_ms, 130, 9);
+    harness.advance(5000, 0);
+    harness.run_padding(100_000);
+    assert!(harness.get_window() <= window / 2);
 }
 
 #[test]
@@ -271,16 +277,40 @@ fn padding_needs_a_window_in_use_and_an_idle_link() {
 
 #[test]
 fn substitute_waits_as_long_as_the_deals_of_its_batch_did() {
-    for (delay_ms, expected_ms) in [(30, 31), (330, 631), (1000, 1500)] {
+    for (delay_ms, expected_ms) in [(30, 31), (330, 631), (1000, 750)] {
         let mut harness = Harness::new(30);
         let sent_ms = harness.deal_batch(4 << 20).unwrap();
-        assert_eq!(harness.controller.get_substitution_time(0), 1500);
+        assert_eq!(harness.controller.get_substitution_time(0), 750);
         harness.reply_to_ping(sent_ms, delay_ms, 9);
         assert_eq!(harness.controller.get_substitution_time(0), expected_ms);
     }
     let mut harness = Harness::new(30);
     harness.deal_batch(1 << 20);
     assert_eq!(harness.controller.get_substitution_time(0), 0);
+}
+
+#[test]
+fn faulty_third_of_the_holders_cannot_keep_a_delivery_incomplete() {
+    for (holder_count, reply_count) in [(7, 5), (10, 7), (11, 8), (12, 9)] {
+        let mut delivery = Delivery::new((0..holder_count).map(|id| (AuditorId(id), 1)).collect());
+        let last_id = (0..holder_count).find(|&id| delivery.add_reply(0, AuditorId(id)));
+        assert_eq!(last_id, Some(reply_count - 1));
+    }
+}
+
+#[test]
+fn small_batch_opens_the_window_only_by_its_own_size() {
+    for is_large_batch_ordered in [false, true] {
+        let mut harness = Harness::new(100);
+        let unordered_bytes = if is_large_batch_ordered { 0 } else { 4 << 20 };
+        if is_large_batch_ordered {
+            harness.controller.record_ordering(harness.now, 0, 128, 4 << 20, 0);
+        }
+        harness.controller.record_ordering(harness.now, 128, 1, PAYMENT_BYTES, unordered_bytes);
+        harness.advance(250, 2);
+        harness.controller.record_decisions(harness.now, 128, 1, false);
+        assert!(harness.get_window() <= (4 << 20) + 2 * PAYMENT_BYTES);
+    }
 }
 
 #[test]
