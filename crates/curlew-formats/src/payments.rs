@@ -42,6 +42,8 @@ pub struct PaymentOrigin {
     /// Where the id has the number of its transaction among those of the file's message with its `EndToEndId`.
     /// A file with only a part of that message gives the transaction another number.
     pub number_offset: Option<usize>,
+    /// Whether the id depends on the transaction's order in its message, even if it has no `number_offset`.
+    pub is_numbered: bool,
 }
 
 impl PaymentOrigin {

@@ -37,7 +37,7 @@ impl Candidate {
             Problem::new(ProblemKind::InvalidPayment, error.to_string())
                 .with_field(FORMER_FIELDS_COLUMN)
         })?;
-        let origin = PaymentOrigin { former_records, number_offset: None };
+        let origin = PaymentOrigin { former_records, number_offset: None, is_numbered: false };
         let former = origin.get_release_0_3_record().cloned();
         let mut former_ids =
             Vec::from_iter(origin.former_records.into_iter().map(|it| it.payment_id));

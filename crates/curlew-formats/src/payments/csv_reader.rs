@@ -134,7 +134,10 @@ impl<'a> CsvPayments<'a> {
                 "" => self.converter.list_former_records(row, &record),
                 _ => parse_former_fields(cell, &record)?,
             };
-            Ok(((row.line, record), PaymentOrigin { former_records, number_offset: None }))
+            Ok((
+                (row.line, record),
+                PaymentOrigin { former_records, number_offset: None, is_numbered: false },
+            ))
         })
     }
 }

@@ -172,7 +172,9 @@ impl<'a> IsoPayments<'a> {
                 .identify_record(&transaction, extended.as_ref().unwrap_or(&record))
                 .or(extended)
             {
-                origin.number_offset.take_if(|_| current.payment_id != record.payment_id);
+                if current.payment_id != record.payment_id {
+                    (origin.number_offset, origin.is_numbered) = (None, false);
+                }
                 origin.former_records.insert(0, std::mem::replace(&mut record, current));
             }
             record.other_address_lines =
@@ -243,7 +245,7 @@ impl<'a> IsoPayments<'a> {
         let former_roots = second_roots.filter(|_| self.was_read_as_utf8);
         let former_roots = former_roots.unwrap_or([header, transaction]);
         let ids = ids.map(|it| it.derive_id(transaction, former_roots)).transpose()?;
-        let TransactionIds { payment_id, former_id, references, number_offset } =
+        let TransactionIds { payment_id, former_id, references, number_offset, is_numbered } =
             ids.unwrap_or_default();
         let (mut parties, mut former_parties) = parties::collect_parties(header, transaction);
         if let Some([header, transaction]) = second_roots {
@@ -271,7 +273,7 @@ impl<'a> IsoPayments<'a> {
         }
         Ok((
             PaymentRecord { message_references: references, ..record },
-            PaymentOrigin { former_records, number_offset },
+            PaymentOrigin { former_records, number_offset, is_numbered },
         ))
     }
 }

@@ -1,12 +1,13 @@
 //! `curlew void`.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use curlew_client::Client;
-use curlew_client::api::{Finality, PaymentSelector, ProblemKind, VoidResult};
+use curlew_client::api::{Finality, PaymentSelector, PaymentStatus, ProblemKind, VoidResult};
 use curlew_formats::{PaymentKey, read_payment_keys};
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -41,7 +42,7 @@ type RowChunks = LocalBoxStream<'static, anyhow::Result<Vec<SelectedRow>>>;
 pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Result<()> {
     let (file, mut gateways) = (arguments.file.open_file()?, arguments.target.load_own_gateways()?);
     gateways.set_retry_timeout(SHORT_RETRY_TIMEOUT);
-    let chunks = read_rows(&file, &gateways, arguments.timeout).await?;
+    let (chunks, unmatched_indices) = read_rows(&file, &gateways, arguments.timeout).await?;
     let void_rows = async |client: &Client, rows: Vec<&SelectedRow>| {
         let send = async |it: &[&_]| client.void_selected_payments(it, arguments.timeout).await;
         send_selectors(client, &rows, send).await
@@ -50,11 +51,22 @@ pub async fn run_void(arguments: VoidArguments, format: Format) -> anyhow::Resul
         chunks.map_ok(|rows| send_by_member(&gateways, rows, |row| &row.member, void_rows));
     let mut chunks = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
     // Nothing is printed before the last void, which a slow or closed stdout would delay or prevent.
-    let (mut results, mut errors) = (Vec::new(), Vec::new());
+    let (mut results, mut errors, mut row_indices) = (Vec::new(), Vec::new(), 0..);
     let collect_results = async {
         while let Some(chunk) = chunks.try_next().await? {
-            for (row, result) in chunk {
+            for ((row, result), row_index) in chunk.into_iter().zip(&mut row_indices) {
                 match result {
+                    Ok(VoidResult { payment_id, status, .. })
+                        if status != PaymentStatus::Accepted
+                            && unmatched_indices.contains(&row_index) =>
+                    {
+                        let cause = format_args!(
+                            "found no payment with this content, so only the id {payment_id} is voided; a \
+                             transaction of a larger message has another id and may still count, so void it \
+                             with a table of member,payment_id"
+                        );
+                        errors.push(file.locate_error(row.line, cause));
+                    }
                     Ok(result) => results.push((row.member, result)),
                     Err(problem) if problem.kind == ProblemKind::PaymentConflict => {
                         let cause = format_args!(
@@ -92,12 +104,13 @@ fn print_results(results: &[(String, VoidResult)], format: Format) -> std::io::R
     rows.finish()
 }
 
-/// Checks all of `file`. Returns its payments as `submit` sends them, or the ids of a table that has no payments.
+/// Checks all of `file`. Returns its payments as `submit` sends them, or the ids of a table that has no payments,
+/// and the indices of the numbered transactions for which no payment was found.
 async fn read_rows(
     file: &PaymentFile,
     gateways: &Gateways,
     timeout: Duration,
-) -> anyhow::Result<RowChunks> {
+) -> anyhow::Result<(RowChunks, BTreeSet<usize>)> {
     // A single configuration takes every row, and a void of another member's id would end that id for this one.
     let check_member = |line: u64, name: &str| {
         let member = gateways.members().get_id(name);
@@ -114,13 +127,16 @@ async fn read_rows(
             member,
             selector: PaymentSelector::Id(payment_id),
         });
-        return Ok(stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(Ok).boxed_local());
+        return Ok((
+            stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(Ok).boxed_local(),
+            BTreeSet::new(),
+        ));
     };
     let (mut errors, mut has_former_records, mut has_numbers) = (Vec::new(), false, false);
     while let Some(payments) = chunks.recv().await {
         for ((line, record), origin) in payments? {
             has_former_records |= !origin.former_records.is_empty();
-            has_numbers |= origin.number_offset.is_some();
+            has_numbers |= origin.is_numbered;
             errors.extend(check_member(line, &record.member));
         }
     }
@@ -128,12 +144,14 @@ async fn read_rows(
     if has_former_records {
         retry_request(timeout, async || file.resolve_former_ids(gateways).await).await?;
     }
-    if has_numbers {
-        retry_request(timeout, async || resolve_numbers(file, gateways, None).await).await?;
-    }
+    let unmatched_indices = match has_numbers {
+        true => {
+            retry_request(timeout, async || resolve_numbers(file, gateways, None).await).await?
+        }
+        false => BTreeSet::new(),
+    };
     let mut receiver = file.read_chunks()?;
     let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-    Ok(chunks
-        .map_ok(|rows| rows.into_iter().map(SelectedRow::from_payment).collect())
-        .boxed_local())
+    let chunks = chunks.map_ok(|rows| rows.into_iter().map(SelectedRow::from_payment).collect());
+    Ok((chunks.boxed_local(), unmatched_indices))
 }

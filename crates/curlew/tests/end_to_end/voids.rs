@@ -424,3 +424,48 @@ fn void_of_a_part_of_a_bulk_message_confirms_no_other_id() {
     let statuses = run_and_select(&cluster, "lookup bulk.xml", &["status", "finality"]);
     assert_eq!(statuses, json!([["unknown", null], ["unknown", null], ["accepted", "voided"]]));
 }
+
+/// Returns a message without a serial number or an `EndToEndId`, with one transaction for each of `transaction_ids`.
+fn format_unreferenced_message(transaction_ids: &[String]) -> String {
+    let message = format_bulk_message(&vec![1; transaction_ids.len()])
+        .replace("M-1", "SEPA-BULK")
+        .replace(">E<", ">NOTPROVIDED<");
+    let parts = message.split_inclusive("</EndToEndId>").enumerate();
+    String::from_iter(parts.map(|(index, part)| match transaction_ids.get(index) {
+        Some(id) => format!("{part}<TxId>{id}</TxId>"),
+        None => part.to_owned(),
+    }))
+}
+
+#[test]
+fn void_of_a_large_part_finds_transactions_whose_ids_have_their_references() {
+    let cluster = start_cluster("--voidable --void-window 30s");
+    let ids = Vec::from_iter((0..220).map(|index| format!("TX-{index}")));
+    cluster.write_file("bulk.xml", format_unreferenced_message(&ids));
+    cluster.write_file(
+        "part.xml",
+        format_unreferenced_message(&[&ids[70..120], &ids[200..]].concat()),
+    );
+    cluster.run_command("submit bulk.xml --wait").expect_success();
+    // The void window may end first on a loaded machine, so `finality` is not compared.
+    let payments = cluster.run_command("lookup bulk.xml").expect_rows();
+    let columns = ["payment_id", "status"];
+    let expected = select_columns(&[&payments[70..120], &payments[200..]].concat(), &columns);
+    assert_eq!(run_and_select(&cluster, "void part.xml", &columns), json!(expected));
+}
+
+#[test]
+fn void_of_a_numbered_transaction_without_a_payment_is_an_error() {
+    let cluster = start_cluster("");
+    // The ids of these transactions end with a hash, so no other number can be probed.
+    let ids = ["A", "B"].map(|it| it.repeat(70));
+    cluster.write_file("bulk.xml", format_unreferenced_message(&ids));
+    cluster.write_file("part.xml", format_unreferenced_message(&ids[1..]));
+    cluster.write_file("unknown.xml", format_bulk_message(&[1]));
+    cluster.run_command("submit bulk.xml --wait").expect_success();
+    for command in ["void part.xml", "void unknown.xml", "void unknown.xml"] {
+        assert_eq!(cluster.run_command(command).expect_error(&["found no payment"]), "[]\n");
+    }
+    let finalities = run_and_select(&cluster, "submit unknown.xml --wait", &["finality"]);
+    assert_eq!(finalities, json!([["voided"]]));
+}

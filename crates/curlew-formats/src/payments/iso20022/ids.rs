@@ -31,6 +31,7 @@ pub(super) struct TransactionIds {
     pub(super) references: String,
     /// See [`PaymentOrigin::number_offset`](crate::PaymentOrigin::number_offset). An id that may end with a hash has none.
     pub(super) number_offset: Option<usize>,
+    pub(super) is_numbered: bool,
 }
 
 /// The ids of one message's transactions.
@@ -88,6 +89,7 @@ impl PaymentIds {
         Ok(TransactionIds {
             number_offset: (payment_id.chars().count() < MAX_PAYMENT_ID_LENGTH)
                 .then(|| format_prefix(message_id, reference).len()),
+            is_numbered: true,
             payment_id,
             former_id: Some(former_id).filter(|id| id.chars().count() <= MAX_PAYMENT_ID_LENGTH),
             references: shorten_text(references, MAX_REFERENCES_LENGTH),
