@@ -21,10 +21,12 @@ use super::original_rows::{Original, OriginalDetails, OriginalId};
 use super::sealed_transactions::find_rows;
 
 /// How many transactions of a message with one `EndToEndId` are searched first. Each further step takes as many again
-/// as all before it, until one finds no row.
+/// as all before it, until one finds no row and each `TxId` has a match.
 const FIRST_SEARCH_LENGTH: u32 = 8;
 /// The most such transactions that are searched.
 const MAX_SEARCH_LENGTH: u32 = 4096;
+/// The most lookups in one step for all series that had no row in the previous step.
+const MAX_GAP_LOOKUP_COUNT: u32 = 4 * MAX_SEARCH_LENGTH;
 
 type FoundOriginal = Result<Option<(OriginalId, Original)>, BackendError>;
 
@@ -152,8 +154,19 @@ async fn resolve_links(
         let series = (new.payment.counterparty, link.strip_suffix(UNKNOWN_NUMBER_SUFFIX)?);
         Some((series, new.original_traits.transaction_digest?))
     }));
-    let all_series =
-        search_series(backend, searches.iter().flatten().map(|it| it.0).collect()).await;
+    let mut digests_by_series = BTreeMap::<_, Vec<_>>::new();
+    for &(series, digest) in searches.iter().flatten() {
+        digests_by_series.entry(series).or_default().push(digest);
+    }
+    let has_all_matches = |series, rows: &[FoundOriginal]| {
+        let details = Vec::from_iter(rows.iter().flatten().flatten().filter_map(|it| it.1.details));
+        digests_by_series[&series].iter().all(|&digest| {
+            let key = OriginalDetails::derive_transaction_key(Some(digest));
+            details.iter().any(|it| it.transaction_key == key)
+        })
+    };
+    let open_series = Vec::from_iter(digests_by_series.keys().copied());
+    let all_series = search_series(backend, open_series, has_all_matches).await;
     for (original, search) in originals.iter_mut().zip(searches) {
         let Some((series, digest)) = search else { continue };
         let (rows, key) =
@@ -170,12 +183,15 @@ async fn resolve_links(
     originals
 }
 
-/// Returns the rows of the transactions of each of `all_series`, which is a sender and the id of its first transaction.
+/// Returns the rows of the transactions of each of `open_series`, which is a sender and the id of its first transaction.
+///
+/// Transactions to other members have no rows, so a gap ends a series only if it `has_all_matches`.
 async fn search_series<'a>(
     backend: &Backend,
-    all_series: BTreeSet<(MemberId, &'a str)>,
+    mut open_series: Vec<(MemberId, &'a str)>,
+    has_all_matches: impl Fn((MemberId, &'a str), &[FoundOriginal]) -> bool,
 ) -> BTreeMap<(MemberId, &'a str), Vec<FoundOriginal>> {
-    let (mut open_series, mut rows) = (Vec::from_iter(all_series), BTreeMap::<_, Vec<_>>::new());
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
     let mut numbers = 1..=FIRST_SEARCH_LENGTH;
     while !open_series.is_empty() && *numbers.end() <= MAX_SEARCH_LENGTH {
         let ids = open_series.iter().flat_map(|&(sender, first_id)| {
@@ -185,11 +201,14 @@ async fn search_series<'a>(
             })
         });
         let mut results = find_originals(backend, ids.collect()).await.into_iter();
+        let mut gap_permits = 0..MAX_GAP_LOOKUP_COUNT / numbers.end();
         open_series.retain(|&series| {
             let step = Vec::from_iter(results.by_ref().take(numbers.clone().count()));
             let has_row = step.iter().any(|it| matches!(it, Ok(Some(_))));
-            rows.entry(series).or_default().extend(step);
-            has_row
+            let has_error = step.iter().any(Result::is_err);
+            let rows = rows.entry(series).or_default();
+            rows.extend(step);
+            has_row || !has_error && !has_all_matches(series, rows) && gap_permits.next().is_some()
         });
         numbers = numbers.end() + 1..=2 * numbers.end();
     }

@@ -382,6 +382,31 @@ fn return_without_a_uetr_finds_its_original_by_the_transaction_id() {
 }
 
 #[test]
+fn return_finds_its_original_after_transactions_to_other_members() {
+    let cluster = start_cluster("");
+    let transactions = String::from_iter([("m03", 1); 40].into_iter().chain([("m02", 2)]).map(
+        |(receiver, digit)| {
+            let message = format_pacs008("M-1", digit, 9, DATE)
+                .replace("UETR", "TxId")
+                .replace("m02", receiver);
+            message[message.find("<CdtTrfTxInf>").unwrap()..message.rfind("</").unwrap()].to_owned()
+        },
+    ));
+    let header = "<GrpHdr><MsgId>M-1</MsgId><NbOfTxs>41</NbOfTxs></GrpHdr>";
+    cluster.write_file(
+        "p.xml",
+        format!("<FIToFICstmrCdtTrf>{header}{transactions}</FIToFICstmrCdtTrf>"),
+    );
+    cluster.run_command("submit p.xml --wait").expect_success();
+    deliver_advices(&cluster, "p.xml", "k").expect_success();
+    let references = format!(
+        "{}<OrgnlTxId>174c245f-2682-4291-ad67-2a41e530cd22</OrgnlTxId>",
+        format_references("M-1", "E")
+    );
+    submit_pacs004(&cluster, &references).expect_success();
+}
+
+#[test]
 fn return_above_the_amount_of_its_original_does_not_pass() {
     let cluster = start_cluster("");
     write_payments(&cluster, "p.csv", &["a,m01,m02,C1,9"]);
