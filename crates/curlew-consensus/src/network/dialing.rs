@@ -96,7 +96,9 @@ impl Target {
 
 /// Returns the pause after a connection that took `round_trip`. `random` is uniform.
 fn compute_pause(round_trip: Duration, random: u32) -> Duration {
-    round_trip.mul_f64(MAX_PAUSE_ROUND_TRIPS * f64::from(random) / f64::from(u32::MAX))
+    round_trip
+        .min(MAX_ROUND_TRIP)
+        .mul_f64(MAX_PAUSE_ROUND_TRIPS * f64::from(random) / f64::from(u32::MAX))
 }
 
 #[derive(Default)]
@@ -197,7 +199,7 @@ mod tests {
 
     #[test]
     fn pause_follows_the_round_trip() {
-        for (round_trip_ms, expected_ms) in [(1, 5), (200, 1000), (400, 2000)] {
+        for (round_trip_ms, expected_ms) in [(1, 5), (200, 1000), (400, 2000), (3000, 2000)] {
             let pause = compute_pause(Duration::from_millis(round_trip_ms), 1 << 31);
             assert_eq!(pause.as_millis(), expected_ms);
         }
@@ -241,6 +243,7 @@ mod tests {
                 assert!(dials.is_pending(&peer));
                 let aliases = dials.set_peers(&own_key, vec![(peer.clone(), address)]);
                 assert_eq!(aliases[0].1 == alias, is_same);
+                assert_eq!(dials.0.lock().by_key[&peer].address, address);
             }
         };
         let dial = dials.dial(alias, |_| pending::<io::Result<()>>());

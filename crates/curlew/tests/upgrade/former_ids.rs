@@ -110,11 +110,12 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
     });
     let (expected, lines) = (list_new_rows(&first), convert_payment(&first, "M-5"));
     assert_eq!(list_new_rows(&first), expected);
-    for lines in [lines.clone(), convert_to_former(lines)] {
+    for (lines, has_references) in [(lines.clone(), true), (convert_to_former(lines), false)] {
         assert_eq!(select_columns(&submit_lines(lines).expect_rows(), &columns), expected);
         let advices = cluster.run_command("advice create converted.csv --all").expect_success();
         cluster.write_file("advices.json", advices.replace("INSTR-3", "INSTR-4"));
-        if advices.contains("message_references") {
+        assert_eq!(advices.contains("message_references"), has_references);
+        if has_references {
             let execution = cluster.run_command("advice verify advices.json --allow-unbound-id");
             assert!(execution.expect_error(&["1 of 1"]).contains("does not open"));
         }

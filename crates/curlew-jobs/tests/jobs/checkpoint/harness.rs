@@ -379,10 +379,11 @@ impl Harness {
                 let version = self.simulation.network().get_version_at(report.positions.end - 1);
                 let is_unverified =
                     verdict.unverified.is_set() || !version.config().marks_uncompared_openings;
-                (
-                    outcome.exposure,
-                    Some(outcome.select_conservation(verdict.conservation, is_unverified)),
-                )
+                // Without `bridges_missing_statements`, only the uncompared result is valid after a gap.
+                let config = self.simulation.network().member_version().config();
+                let conservation =
+                    verdict.conservation.map(|it| it || !config.bridges_missing_statements);
+                (outcome.exposure, Some(outcome.select_conservation(conservation, is_unverified)))
             } else {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };

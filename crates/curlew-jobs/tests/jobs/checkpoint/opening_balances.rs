@@ -115,6 +115,14 @@ fn first_statement_is_marked_if_the_first_date_had_none() {
 }
 
 #[test]
+fn dates_without_payments_do_not_clear_the_mark() {
+    let mut harness = Harness::start(create_config(1, 10));
+    run_day(&mut harness, 0, None);
+    harness.close_day(get_group(1).date);
+    assert_eq!(run_day(&mut harness, 3, Some(5)), (Pass, vec![Unverified]));
+}
+
+#[test]
 fn dates_without_payments_do_not_skip_the_comparison() {
     let mut harness = Harness::start(create_config(1, 10));
     run_day(&mut harness, 0, Some(100));
