@@ -18,7 +18,7 @@ and its payments queued for 200 ms. I infer that the list came into force in tha
 | The changed buckets | Not built. 1,000 added and 1,000 removed keys touch about 40% of the 4,096 buckets. |
 | A list of added and removed keys | Not built. It needs its own codec, and another for the limits. |
 | Zstandard with the previous version as its prefix | Built. The ledger nodes and gateways already link the library. |
-| One entry of 128 KiB or more for each view and client, while broadcast entries wait | Built. Smaller entries pass the waiting ones, and an idle ledger is as fast as before. |
+| One entry of 128 KiB or more for each view and client, while broadcast entries wait | Built in 37b55070, and removed. Under a flood, 3.6% of honest entries were then not ordered in `flooding_clients_exhaust_no_quota_of_an_honest_client_or_origin`, and its gain was not measured. |
 | A command uploads only what the ledger lacks | Built. `f + 1` nodes agree on that status. |
 
 ## Protocol
@@ -42,9 +42,8 @@ The simulator changed the same list at 200 payments a second, with links of 100 
 | whole | 617 | 599 | 611 |
 | delta | 334 | 371 | 368 |
 
-The gains of the limit on chunks and of the skipped upload were not measured by themselves.
+The gain of the skipped upload was not measured by itself.
 
 What remains in the stall is one round trip, about 45 ms for `CompiledPolicy::new`, and a second ordering of the submissions in flight. A re-audit's holders still download the earlier policy whole, but beside the main path.
 
-The tests are `delta_grows_with_the_changed_keys_and_not_with_the_list`, `new_policy_reaches_the_followers_as_a_delta_despite_forging_ledger_nodes` and
-`one_bulk_entry_of_each_client_is_forwarded_beside_broadcast_entries`.
+The tests are `delta_grows_with_the_changed_keys_and_not_with_the_list` and `new_policy_reaches_the_followers_as_a_delta_despite_forging_ledger_nodes`.

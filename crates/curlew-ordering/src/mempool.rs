@@ -30,8 +30,6 @@ const MAX_CLIENT_ENTRY_COUNT: usize = 1024;
 const BROADCAST_BLOCK_COUNT: u8 = 8;
 /// What one origin forwards for one view.
 const FORWARD_LIMIT: Size = Size { byte_count: MAX_SENT_BYTES, entry_count: MAX_BLOCK_ENTRIES };
-/// Only the chunks of a policy and the posts of large jobs have this many bytes.
-const MIN_BULK_ENTRY_BYTES: usize = 128 << 10;
 /// Long enough for a copy sent to a second node, and shorter than a sender's retransmission timeout.
 const DEDUPLICATION_WINDOW: Duration = Duration::from_millis(200);
 /// Bounds the record of proposed entries while execution lags.
@@ -88,10 +86,6 @@ struct LocalEntry {
 impl LocalEntry {
     fn is_forwarded(&self) -> bool {
         self.unforwarded_block_count == 0
-    }
-
-    fn is_bulk(&self) -> bool {
-        self.entry.bytes.len() >= MIN_BULK_ENTRY_BYTES
     }
 }
 
@@ -213,8 +207,7 @@ impl Mempool {
         self.list_waiting_entries().next().is_some()
     }
 
-    /// Returns the oldest waiting entries that the leader of `view` has not been sent. A leader sends its block to
-    /// every node before any of its entries is ordered, so beside broadcast entries it gets one bulk entry of each client.
+    /// Returns the oldest waiting entries that the leader of `view` has not been sent.
     pub(crate) fn poll_forward(&mut self, view: u64) -> Vec<Entry> {
         if self.forwarded.0 != view {
             self.forwarded = (view, Size::default());
@@ -222,13 +215,9 @@ impl Mempool {
         // Under a backlog, a leader would otherwise receive a full block from every origin.
         let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_ENTRY_BYTES, MAX_SENT_BYTES);
         let limit = Size { byte_count, ..FORWARD_LIMIT };
-        let has_broadcast_entry = self.local.iter().any(|local| !local.is_forwarded());
-        let sent = self.local.iter().filter(|it| it.is_bulk() && it.forwarded_view == view);
-        let mut bulk_clients = Vec::from_iter(sent.map(|local| local.client));
         let mut entries = Vec::new();
         for local in &mut self.local {
             if local.is_forwarded()
-                && !(has_broadcast_entry && local.is_bulk() && bulk_clients.contains(&local.client))
                 && local.forwarded_view < view
                 && !self.proposed.contains_key(&local.entry.digest)
             {
@@ -236,7 +225,6 @@ impl Mempool {
                     break;
                 }
                 (local.forwarded_view, local.is_chargeable) = (view, true);
-                bulk_clients.extend(local.is_bulk().then_some(local.client));
                 entries.push(local.entry.clone());
             }
         }

@@ -42,27 +42,6 @@ fn backlog_is_forwarded_at_twice_the_rate_that_blocks_take_it() {
 }
 
 #[test]
-fn one_bulk_entry_of_each_client_is_forwarded_beside_broadcast_entries() {
-    let (mut mempool, now) = (Mempool::default(), Instant::now());
-    mempool.submit(create_entry(100, 10), create_source(0), now).unwrap();
-    for id in 0..13 {
-        mempool.submit(create_entry(id, 256 << 10), None, now).unwrap();
-    }
-    for view in 1..=13 {
-        mempool.submit(create_entry(200 + view as u32, 10), None, now).unwrap();
-        let source = create_source(1).map(|it| EntrySource { is_broadcast: false, ..it });
-        mempool.submit(create_entry(300 + view as u32, 128 << 10), source, now).unwrap();
-        let entries = mempool.poll_forward(view);
-        assert_eq!(
-            Vec::from_iter(entries.iter().map(|it| it.bytes.len())),
-            [256 << 10, 10, 128 << 10]
-        );
-        assert!(mempool.poll_forward(view).is_empty());
-        mempool.handle_proposal(view, &Vec::from_iter(entries.iter().map(|it| it.digest)));
-    }
-}
-
-#[test]
 fn duplicate_is_dropped_only_within_the_window() {
     let (mut mempool, entry, now) = (Mempool::default(), create_entry(1, 10), Instant::now());
     mempool.handle_execution(1, &[entry.digest], now);
