@@ -12,7 +12,10 @@ async fn commands_print_final_facts_in_a_ledger_stall_also_after_a_restart_of_th
     cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
     cluster.run_command("submit p.csv --wait").expect_success();
     cluster.write_file("list.txt", "C");
-    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    // Only other daily limits cause new daily verdicts.
+    let limits = "member,counterparty,currency,transaction_limit,daily_limit\n*,*,EUR,100,1000\n";
+    cluster.write_file("limits.csv", limits);
+    cluster.run_command("policy set --sanctions list.txt --limits limits.csv").expect_success();
     let rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
     let policy_version = rows[0]["policy_version"].as_u64().unwrap();
     let reaudit = format!("--rule sanctions --policy-version {policy_version}");
