@@ -20,7 +20,8 @@ Each file records one decision or review, with the figures of its time. [The sta
 - [Late members](late-members.md)
 - [Slow firms, slow leaders and short pauses](slow-firms.md)
 - [Latency and congestion on one machine](congestion.md). **Superseded in part:** the window; see [congestion-control](congestion-control.md).
-- [Congestion control in bytes](congestion-control.md)
+- [Congestion control in bytes](congestion-control.md). **Superseded in part:** the delay and the start; see [gateway-throughput](gateway-throughput.md).
+- [A gateway's throughput over real links](gateway-throughput.md)
 - [Bursts on idle connections](bursts.md)
 - [Overload control by delay](overload.md)
 - [Each item of an array has its own result](array-item-results.md)
@@ -31,6 +32,13 @@ Each file records one decision or review, with the figures of its time. [The sta
 ## Latency and cost
 
 - [Where the time goes](where-the-time-goes.md)
+- [The path under load](path-under-load.md)
+- [Cost of the fixes after release 0.4.0](cost-of-fixes-0.5.0.md)
+- [The proof's cost at 24 keys](cost-at-24-keys.md)
+- [The pace of re-audits](re-audit-pace.md)
+- [A new policy beside the peak](policy-changes.md)
+- [The delays of checkpoints](checkpoint-delays.md)
+- Reviews of those changes: [the first](speed-review-0.5.0.md) and [the second](second-review-0.5.0.md)
 - [Latency and cost at 12 keys](cost-at-12-keys.md)
 - [The tail at 20,000 payments a second](latency-tail.md)
 - [Serial work under load](serial-work.md)

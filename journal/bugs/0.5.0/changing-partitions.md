@@ -78,3 +78,8 @@ The simulator has `first_block_after_a_stall_leaves_out_the_firms_that_failed_du
 
 A restarted ledger node once took 27, 67 and 123 s to become ready. I guessed the colliding handshakes, since the random pause between dials followed the kernel's round trip and not a starved process. That was not confirmed.
 With every ledger node stopped for 0.2 to 0.6 s at a time, a restart took 4.5 to 7.4 s before the fix and 4.2 to 6.1 s after it. With stops of 0.5 to 1.3 s it took 13 to 17 s and 13 to 25 s, and 12 to 27 s for a new node among old ones (3 restarts each).
+
+## Longer timeouts for a returning node
+
+[The patch](../../../experiments/returning-node-timeouts) ran against 1dab3dda on 21 machines at 20,000/s, in 3 alternating runs. One firm was stopped for 8 s, and resumed when 3 others were killed.
+The longest gap in verdicts was 1,805, 1,494 and 560 ms without it, and 944, 1,626 and 539 ms with it. The worst second had a p99 of 3.2 to 5.4 s either way. It is not in the product.
