@@ -356,7 +356,7 @@ fn return_without_a_uetr_finds_its_original_by_the_transaction_id() {
     cluster.run_command("submit p.xml --wait").expect_success();
     deliver_advices(&cluster, "p.xml", "k").expect_success();
     let advice = cluster.run_command("advice create p.xml --payment-id M-1/E").expect_success();
-    cluster.write_file("forged.json", advice.replace("cd21", "cd27"));
+    cluster.write_file("forged.json", advice.replace("2a41e530cd21", "2a41e530cd27"));
     cluster
         .run_command("advice verify forged.json --idempotency-key k")
         .expect_error(&["does not open"]);
