@@ -2,6 +2,9 @@
 
 A model that wrote none of these changes read commits 304e22a3 to 6a748be2. It built and ran nothing. No history below was reproduced, its figures are computed from constants, and the proposed lines are not compiled.
 
+G1, G2, G4, T1, T2 and T4 to T7 were then fixed, and T3 in the jobs harness. After this review, `commands_print_final_facts_in_a_ledger_stall_also_after_a_restart_of_the_gateway`
+got a change of the daily limits in its set-up, and a test of returns a longer pattern; nobody has reviewed those.
+
 ## The congestion window (commit 1dab3dda)
 
 | id | kind | history | proposed fix |

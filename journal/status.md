@@ -7,7 +7,7 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 
 | id | state | rest |
 | --- | --- | --- |
-| P1, P2, P5, P6, P8, P9 | fixed | K22, K34; N85's second half |
+| P1, P2, P5, P6, P8, P9 | fixed | K34; N85's second half |
 | P3 | fixed | K20, K21, K43. The test of the kind has 4 fixed cases and one client. |
 | P4 | fixed; one script changed | K33, K44; a snapshot of the vault alone |
 | P7 | fixed; both scripts unchanged, from 0.4.0 to version 5 | N25. Their copies for version 6 are not made; `upgrade/stopped-attesters` covers that step. |
@@ -15,26 +15,26 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | P11, P12 | fixed; one script changed | K38; a re-audit waits for a stuck batch |
 | P13, P14, P15, P17, P18 | fixed | P14's history was not repeated. `stale_reads` lacks the pruned phase, paused gateways and replicas. |
 | P16 | fixed | K42 |
-| P19 | the dry run is fixed | K19, K25 |
-| P20 | open | K26, K27, K52, N19, N41 |
+| P19 | fixed | A gap beyond the retention of totals still gives a marked pass. |
+| P20 | the four tested cases are fixed | K52, N19, N41 |
 | P21, P22 | fixed | K23. The holder alerts reach only members. |
 | P23 | mostly fixed | K52 |
 | P24 | N51 and N52 fixed | K24, K45; N51's racing conflict |
-| P25, P26, P27, P28 | fixed | K1, K29, K30, K40, K46 |
-| P29 | fixed | K28 |
-| P30 | open | K32 |
+| P25, P26, P27, P28 | fixed | K1 |
+| P29 | fixed | |
+| P30 | fixed | K55 |
 | P31 | partly fixed | K31 |
 | P32, P33, P34, P35 | fixed | |
 | P36, P39 | fixed but for declared leaks | K35, K41. Own evidence in the index would remove the first half of K41. The traffic test compares no times within a command. |
 | P37, P38, P40 | fixed | Ended viewer keys are forgotten with a disk. |
-| P41 | fixed | Downloads neither are chunked nor resume. A lagging follower resubscribes every 400 ms. Only gateways ran at 1 Mbit/s. |
+| P41 | fixed | K54. Policies and blobs neither are chunked nor resume. Jobs did not run at 1 Mbit/s. |
 | P42 | scripts fixed | K51 |
-| P43 | open | K36, K50 |
-| P44 | open; the search for two liars is fixed | K5, K6, K8, K14, K47 |
-| P45 | open; the simulator does not show it | K48 |
+| P43 | scripts fixed | K35, K50. Not measured at 30 million positions. |
+| P44 | script, K8 and K14 fixed | K5, K6, K47, K53 |
+| P45 | open; gaps of 2.1 s instead of 5.9 | K48 |
 | P46 | fixed | |
 | P47 | fixed | K39 and the rest of N91 |
-| P48 | open; the barred payment is fixed | K49 |
+| P48 | partly fixed | K49, K56; N59's CPU quota, N62, N70 and N71 |
 | N92 to N110, and the other leads and bounds | not started | |
 
 | model testers | finds | state |
@@ -42,21 +42,39 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | of the core, on 0.4.0 | 5, all with replicas | fixed, but for K45 |
 | of the input files, on 0.4.0 | 17 | fixed |
 | of the operator's tools, on 0.4.0 | 6 | fixed, but for K38 |
-| of the fixes to lists, clients and statements | 7 | fixed, but for K46 |
-| of the upgrade and the fixes to stale answers | 4 | one fixed; K40, K42 |
+| of the fixes to lists, clients and statements | 7 | fixed |
+| of the upgrade and the fixes to stale answers | 4 | fixed, but for K42 |
 | of the fixes to disks, windows and advices | 2 | fixed |
+| of checkpoints, statements, returns and voids | 5 | 2 fixed; K53 |
+| of links, imports and partitions | 1 | fixed |
 
 ## Not done yet
 
 | area | what |
 | --- | --- |
-| cost | **No fix has been measured at 20,000/s.** These touch the main path: the default size class of 24, the index's write log, the auditor's counter file at each commit, timer reports, the new client, the bounds on requests, and the periodic waits of reads. `benchmarks/measure.sh` needs `CLUSTER_OPTIONS='--size-class 12'` for the earlier load. |
+| cost | At 400/s, CPU rose by 13% and the p99 by 10 ms, [for an unknown cause](where-the-time-goes.md#one-machine). A re-audit beside the peak and a repair did 600 payments a second. A model tester found `policy set` nearly twice as slow, perhaps from the build. |
+| speed work without its own check | No tester took commit 4430c5f9, the last fixes of `void` and returns, or ledger nodes on slow links. Most new tests were not seen failing. The pace of re-audits, the window's four changes and the fixes for partitions have no gain of their own. [The second review](second-review-0.5.0.md) lists G3, C4's missing test and T3. |
+| tests that failed once since | `stored_list_gives_unclassified_matches_until_it_is_loaded_again` (then 34 passes; `wait_for_gateways` may end at a transient error) and `void_and_lookup_of_a_file_concern_only_payments_with_its_content`, both on an overloaded machine |
 | without a tester | P3, P5, P8, P11, P12, P17, P23, P40 to P42, P46, P47, the traffic of P36 and P39, the replicas' fixes, and the fixes of the last three testers' finds |
 | tests not seen failing | Many of those for P3, P9, P22, P25 to P28, P37 to P39, P41, P42 and P46. Their scripts did fail. |
-| weaker tests | [The review](changed-tests-review-0.5.0.md) lists them. No scenario has a divergence in an unprepared upgrade. K40 to K52 have no expected-failure test. |
+| weaker tests | [The review](changed-tests-review-0.5.0.md) lists them. No scenario has a divergence in an unprepared upgrade. The last section of the known issues has no expected-failure tests. |
 | history checker | No rule yet for a stale `voidable`, a refusal before an acceptance, a late breach or another member's `pending`. `upgrade/rolling` has no voids; a tester's histories had them. |
 | tests that failed once under that load | `client_gets_the_receipt_after_cancelled_calls`, `thousands_of_submissions_share_one_connection` and the page's export of an edited form; two upgrade scenarios, in which a restarted ledger node took 67 and 123 s to be ready. No cause is known; all passed on an otherwise idle machine. |
 | testers' leads | 4 of 10 ledger nodes restored from backups halt the ledger. A refresh across a broken link left 1,180 rows with 6 holders. Pauses alone mark failed statements `unverified`. Written-off payments keep shares that no refresh erases. A cover payment and its pacs.009 both count. `2027-01-1` at the end of a cut file is read as a date. Two ledger nodes logged a corrupt segment without a fault. A submission whose token is revoked gets 401 and can be accepted. |
+
+## Targets of this release
+
+The baseline is 93e67695, on 21 machines. Rows have 3 alternating runs unless they say otherwise; see [the gateway's throughput](gateway-throughput.md#results) and [where the time goes](where-the-time-goes.md#release-050).
+
+| target | goal | baseline | now | met | what stands in the way |
+| --- | --- | --- | --- | --- | --- |
+| an overloaded gateway's share of plain TCP | 80% | 82 to 97% | 93 to 106%, and 12% more payments | yes | |
+| the same, paused half of the time | 80% | 74 to 88% | 79 to 95% | in 2 of 3 | its CPU, and substitutes |
+| the worst second of a cold start | 600 ms | 1,212 to 1,745 | 565 to 1,090 | in 1 of 3 | cold TCP connections |
+| at 100 ms, after the third second | 1.2 s | 9.2 to 11.6 | 1.9 to 2.8 | no | losses in bursts |
+| beside a repair, a list and a re-audit | 1 s | 11 s, in an earlier run | 1,253 ms, one run | no | probably the list's change |
+| the p99 of 10 minutes | half; 250 ms | 353 ms, one run | pending | no | 10 hops, and [waits](path-under-load.md) that each save messages |
+| 60,000/s for 2 minutes | 1 s | not run | 3.9 s, one run | no | a gateway's machine that lost 25% of its time |
 
 ## Targets, as measured for release 0.4.0
 

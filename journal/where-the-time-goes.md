@@ -237,3 +237,51 @@ The p99 is 0.67, 0.58 and 0.44 of the preceding run's. **Only the first pair has
 
 With the three faults, the onset had a p99 of 852 ms, and the next 12 seconds 360 to 389. The last 5 seconds had 979 to 1,483. I did not find out why; the return of the slow firm is one candidate. I did not read the liar's log to confirm its lies.
 At 100 ms the backlog of the cold start took 14 s to drain, and 73 payments had no verdict within 10 s. The later seconds had a p99 of 856 to 1,630 ms.
+
+## Release 0.5.0
+
+On 21 machines, as above. [The gateway's throughput](gateway-throughput.md) has the questions, cold starts and overload, and [the path under load](path-under-load.md) a trace of each step.
+
+### Before: commit 304e22a3
+
+One run of 15 s at 20,000/s had a p50 of 279 ms and a p99 of 353, against 281 and 372 for 93e67695. The limit is still 90 ms, or 170 for this protocol. Firms' machines were 26 to 44% busy, and gateways' 19 to 35%.
+
+| stage | p50 | p90 | p99 | median machine | 90% of the machines | last machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 1 | 1 | 5 | 1 | 9 | 9 |
+| `ordering` | 116 | 142 | 154 | 150 | 162 | 162 |
+| `proof` | 4 | 9 | 15 | 9 | 22 | 22 |
+| `audit` | 138 | 160 | 194 | 191 | 197 | 197 |
+| `audit_delivery` | 10 | 25 | 49 | 46 | 53 | 61 |
+| `audit_storage` | 8 | 18 | 28 | 25 | 31 | 38 |
+| `audit_acceptance` | 60 | 79 | 110 | 111 | 113 | 113 |
+
+### Alternating runs of 60 s
+
+Commit 4430c5f9 was built without link-time optimization and with 16 code units, and 93e67695 as a release. That explains most of the difference in CPU, and perhaps that in latency: release builds on one machine differ by about 5%.
+
+| build | p50, ms | p99, ms | nodes running, cores | stolen from the median and the worst machine |
+| --- | --- | --- | --- | --- |
+| 93e67695 | 279; 278; 274 | 379; 377; 387 | 22.1; 22.4; 22.1 | 6 to 10%; 30 to 36% |
+| 4430c5f9 | 294; 293; 271 | 412; 412; 339 | 26.8; 28.4; 27.0 | 5 to 10%; 31 to 55% |
+
+**The warm path is no faster.**
+
+### 60,000 a second
+
+Commit 1dab3dda audited 60,150 a second for 2 minutes, in one run, with two gateway processes for the busiest member and the members spread evenly over the 8 machines. The p50 was 439 ms, and the p99 3,889; 9,685 payments took over 15 s.
+From second 60 to 112, every second had a p99 below 900 ms. Firms' machines were 39 to 60% busy, and gateways' 29 to 53%, sending 221 to 235 MB/s. The last machine in every stage of the gateways was the one that lost 25% of its time, with 7.5 threads waiting for a core.
+93e67695 was not run with that placement, so this shows no gain by itself.
+
+### One machine
+
+These are 3 alternating runs of release builds on 32 cores. The candidate had more stolen time in every pair at size class 12 and 20,000/s.
+
+| load, size class, round trip | 93e67695: p50; p99; CPU, µs; stolen, s | 1dab3dda: the same |
+| --- | --- | --- |
+| 20,000/s, 12, 0 | 132, 92, 85; 230, 139, 128; 1,054, 886, 796; 31, 1, 0 | 118, 141, 97; 195, 239, 145; 994, 1,016, 926; 32, 52, 3 |
+| 20,000/s, 12, 30 | 279, 269, 259; 350, 329, 308; 1,014, 997, 928; 15, 6, 0 | 306, 289, 275; 405, 362, 353; 1,054, 1,051, 1,042; 48, 26, 8 |
+| 20,000/s, 24, 30 | 314, 338, 276; 460, 456, 336; 1,114, 1,097, 1,049; 20, 45, 1 | 298, 296, 321; 373, 374, 465; 1,115, 1,102, 1,111; 10, 16, 31 |
+| 400/s, 12, 30 | 204, 203, 201; 236, 237, 231; 16,854, 17,233, 15,525; 0 | 206, 206, 205; 249, 247, 243; 19,042, 19,254, 18,596; 1, 1, 0 |
+
+**At 400/s the release is slower:** about 10 ms of the p99, 13% of the CPU, and 178 KB a payment against 93 to 155. The cause is not known.
