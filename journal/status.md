@@ -29,7 +29,7 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | P37, P38, P40 | fixed | Ended viewer keys are forgotten with a disk. |
 | P41 | fixed | K54. Policies and blobs neither are chunked nor resume. Jobs did not run at 1 Mbit/s. |
 | P42 | scripts fixed | K51 |
-| P43 | scripts fixed | K35, K50. Not measured at 30 million positions. |
+| P43 | scripts fixed | K35, K50. An empty gateway admitted payments after about 3 s at 12 million positions; 30 million were not run. |
 | P44 | script, K8 and K14 fixed | K5, K6, K47, K53 |
 | P45 | open; gaps of 2.1 s instead of 5.9 | K48 |
 | P46 | fixed | |
@@ -70,10 +70,10 @@ The baseline is 93e67695, on 21 machines. Rows have 3 alternating runs unless th
 | --- | --- | --- | --- | --- | --- |
 | an overloaded gateway's share of plain TCP | 80% | 82 to 97% | 93 to 106%, and 12% more payments | yes | |
 | the same, paused half of the time | 80% | 74 to 88% | 79 to 95% | in 2 of 3 | its CPU, and substitutes |
-| the worst second of a cold start | 600 ms | 1,212 to 1,745 | 565 to 1,090 | in 1 of 3 | cold TCP connections |
+| the worst second of a cold start | 600 ms | 901 to 1,057 | 489 to 627; up to 1,090 on busy hosts | in 2 of 3 | cold TCP connections |
 | at 100 ms, after the third second | 1.2 s | 9.2 to 11.6 | 1.9 to 2.8 | no | losses in bursts |
 | beside a repair, a list and a re-audit | 1 s | 11 s, in an earlier run | 1,253 ms, one run | no | probably the list's change |
-| the p99 of 10 minutes | half; 250 ms | 353 ms, one run | pending | no | 10 hops, and [waits](path-under-load.md) that each save messages |
+| the p99 of 10 minutes | half; 250 ms | 353 ms; one run, 4% stolen | 280 ms; one run, 2% stolen | no | 10 hops, and [waits](path-under-load.md) that each save messages |
 | 60,000/s for 2 minutes | 1 s | not run | 3.9 s, one run | no | a gateway's machine that lost 25% of its time |
 
 ## Targets, as measured for release 0.4.0

@@ -265,7 +265,32 @@ Commit 4430c5f9 was built without link-time optimization and with 16 code units,
 | 93e67695 | 279; 278; 274 | 379; 377; 387 | 22.1; 22.4; 22.1 | 6 to 10%; 30 to 36% |
 | 4430c5f9 | 294; 293; 271 | 412; 412; 339 | 26.8; 28.4; 27.0 | 5 to 10%; 31 to 55% |
 
-**The warm path is no faster.**
+### After: the release build of e205b528
+
+The hosts were quieter. Each run begins with a cold start.
+
+| build and duration | p50, ms | p99, ms | first second's p99 | nodes running, cores | stolen from the median and the worst machine |
+| --- | --- | --- | --- | --- | --- |
+| 93e67695, 35 s | 247; 248; 247 | 522; 399; 429 | 1,057; 901; 926 | 20.1; 20.1; 20.1 | 2%; 9 to 13% |
+| e205b528, in alternation with those | 238; 248; 240 | 294; 346; 343 | 489; 627; 565 | 19.2; 20.5; 19.5 | 1 to 2%; 6 to 13% |
+| 93e67695, 10 minutes | 258 | 353 | | 21.2 | 4%; 30% |
+| e205b528, 10 minutes | 238 | 280 | | 19.6 | 2%; 6% |
+
+**The warm path is at most 10 ms faster.** The short runs gain by their start, and the long pair differs in stolen time. One second of the last run had a p99 of 1,090 ms, for an unknown cause. Its stages, in ms:
+
+| stage | p50 | p90 | p99 | median machine | 90% of the machines | last machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 1 | 1 | 1 | 1 | 1 | 1 |
+| `ordering` | 107 | 124 | 147 | 147 | 147 | 147 |
+| `proof` | 3 | 6 | 9 | 6 | 11 | 11 |
+| `audit` | 112 | 123 | 138 | 125 | 148 | 148 |
+| `audit_delivery` | 7 | 14 | 28 | 28 | 35 | 35 |
+| `audit_storage` | 5 | 10 | 15 | 14 | 15 | 18 |
+| `audit_acceptance` | 45 | 53 | 60 | 60 | 60 | 60 |
+| whole, at the gateway | 223 | 245 | 273 | 250 | 287 | 287 |
+
+Firms' machines were 23 to 34% busy, sent 10 MB/s and had their disks 7 to 13% busy. Gateways' were 16 to 28% busy and sent 43 to 165 MB/s. They mostly wait, for 10 hops and a proposal.
+The last gateway has more work: it is the busiest member's. It then lost its disk, at 12 million positions, and admitted payments about 3 s later. The slowest verdict took 5.9 s.
 
 ### 60,000 a second
 
