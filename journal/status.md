@@ -54,6 +54,7 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | --- | --- |
 | cost | At 400/s, CPU rose by 13% and the p99 by 10 ms, [for an unknown cause](where-the-time-goes.md#one-machine). A re-audit beside the peak and a repair did 600 payments a second. A model tester found `policy set` nearly twice as slow, perhaps from the build. |
 | speed work without its own check | No tester took commit 4430c5f9, the last fixes of `void` and returns, or ledger nodes on slow links. Most new tests were not seen failing. The pace of re-audits, the window's four changes and the fixes for partitions have no gain of their own. [The second review](second-review-0.5.0.md) lists G3, C4's missing test and T3. |
+| **no full CI run passed** | Three runs failed 3, 1 and 1 tests. Three causes are fixed, and one is in the next row. In the last, `fault_of_any_auditor_file_is_repaired_or_loses_nothing` had an auditor refuse its damaged disk as an earlier copy; the test passed in the other two. The cause is unknown. A loss of the previous round may still have counted as unrepaired. |
 | tests that failed once since | `stored_list_gives_unclassified_matches_until_it_is_loaded_again` (then 34 passes; `wait_for_gateways` may end at a transient error) and `void_and_lookup_of_a_file_concern_only_payments_with_its_content`, both on an overloaded machine |
 | without a tester | P3, P5, P8, P11, P12, P17, P23, P40 to P42, P46, P47, the traffic of P36 and P39, the replicas' fixes, and the fixes of the last three testers' finds |
 | tests not seen failing | Many of those for P3, P9, P22, P25 to P28, P37 to P39, P41, P42 and P46. Their scripts did fail. |
