@@ -30,7 +30,7 @@ The baseline is 93e67695, release 0.4.0. P and N ids are those of its testers, K
 | P41 | fixed | K54. Policies and blobs neither are chunked nor resume. Jobs did not run at 1 Mbit/s. |
 | P42 | scripts fixed | K51 |
 | P43 | scripts fixed | K35, K50. An empty gateway admitted payments after about 3 s at 12 million positions; 30 million were not run. |
-| P44 | script, K8 and K14 fixed | K5, K6, K47, K53 |
+| P44 | script, K8 and K14 fixed | K5, K6, K47, K53. The bound of 60 s is not checked with a void window of 30 s. The manual describes the limits of K53, which stays a bug. |
 | P45 | open; gaps of 2.1 s instead of 5.9 | K48 |
 | P46 | fixed | |
 | P47 | fixed | K39 and the rest of N91 |
